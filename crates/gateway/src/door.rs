@@ -18,7 +18,6 @@ use crate::{
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
-use hollowmere_game::Game;
 use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -27,6 +26,7 @@ use hollowmere_protocol::{
     api::Reason,
     keys::PublicKey,
 };
+use hollowmere_state::Rulebook;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
-    game: Option<&'static dyn Game>,
+    game: Option<Rulebook<'static>>,
     state: Mutex<State>,
 }
 
@@ -104,6 +104,8 @@ struct Record {
     forgeries: Budget,
     /// When the last of its actions was admitted.
     served_at: Instant,
+    /// Which of its network's shares of the lane it draws on.
+    share: u8,
 }
 
 /// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
@@ -160,7 +162,7 @@ impl Door {
     }
 
     /// The game then turns away the joins that it would refuse.
-    pub fn with_game(self, game: Option<&'static dyn Game>) -> Self {
+    pub fn with_game(self, game: Option<Rulebook<'static>>) -> Self {
         Self { game, ..self }
     }
 
@@ -397,7 +399,9 @@ impl State {
 impl Waiting for Unchecked {
     fn path(&self) -> [u64; 4] {
         let [network, address, connection] = self.ticket.sender.path();
-        [network, address, connection, self.action.citizen.into()]
+        // The low byte of a network's key is zero.
+        let share = u64::from(self.ticket.sender.record.lock().share);
+        [network | share, address, connection, self.action.citizen.into()]
     }
 
     fn served_at(&self) -> Instant {
@@ -429,12 +433,18 @@ impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
         let forgeries = Budget::per_second(1, FORGERIES_MAX);
-        let record = Record { forgeries, served_at: Instant::default() };
+        let record = Record { forgeries, served_at: Instant::default(), share: 0 };
         Self { origin, connection, record: Arc::new(record.into()) }
     }
 
     pub fn note_forgery(&self, now: Instant) {
         self.record.lock().forgeries.spend(1, now);
+    }
+
+    /// A network has one share of a full lane for each of its first few streams, or the phones behind a carrier's address
+    /// would together get as much as one player at home, and most would take the door for shut.
+    pub fn take_share(&self, share: u8) {
+        self.record.lock().share = share;
     }
 
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.

@@ -49,7 +49,7 @@ pub struct Config {
     /// The name on the card of whoever runs a gateway, by its URL. One that has left is not named.
     pub owners: std::collections::BTreeMap<String, String>,
     /// Only to describe its bytes in the HTTP API. Without it they are shown in hex.
-    pub game: Option<&'static dyn hollowmere_game::Game>,
+    pub game: Option<hollowmere_state::Rulebook<'static>>,
     pub index: Option<Arc<hollowmere_index::Index>>,
     /// URLs of other nodes that keep an index.
     pub indexes: Vec<String>,
@@ -140,7 +140,8 @@ impl Gateway {
         let (limits, founding) = (config.limits, feed.founding().clone());
         let bounds = limits.bounds(&founding);
         config.uplink.declare(limits.link_mbit_s);
-        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), Box::new(MachineClock));
+        let clock = Box::<MachineClock>::default();
+        let delivery = Delivery::new(feed, &limits, config.uplink.clone(), clock);
         Arc::new(Self {
             messages: Shaper::new(bounds.messages_per_s, limits.messages_per_address_per_s.into()),
             old_certificates: Shaper::new(bounds.old_ticks_per_s, OLD_TICKS_PER_ADDRESS_PER_S),

@@ -12,7 +12,7 @@ mod story;
 mod verbs;
 
 use hollowmere_game::{Context, WorldParams};
-use hollowmere_rules::{Hollowmere, VERSION_NEWEST, play::Kind};
+use hollowmere_rules::{Hollowmere, MODULE, VERSION_MODULE, play::Kind};
 use hollowmere_sandbox::{MODULE_BYTES_MAX, Module, validate};
 use hollowmere_state::{Entry, Execute, Native, Rules};
 use hollowmere_testing::{Load, Mob, Town, Traffic, replica};
@@ -57,8 +57,8 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
 
 fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
     let params = Town::params(4 * actions as u32, 200);
-    let context = Context { version: VERSION_NEWEST, ..Context::new(&params) };
-    let both = [&Native(&Hollowmere) as &dyn Rules, load(&built("hollowmere"))];
+    let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
+    let both = [&Native(&Hollowmere) as &dyn Rules, load(MODULE)];
     let mut stories = both.map(|rules| Story::new(rules, context, threads));
     let load = Load { only, ..Load::uneven(params.citizens / 2, actions) };
     let (mut traffic, mut times) = (Traffic::new(&stories[0].world, &params, load, 1), Vec::new());
@@ -74,34 +74,36 @@ fn ticks(threads: usize, actions: usize, only: Option<Kind>) {
         runs.rotate_left(tick % 2);
         assert_eq!(runs[0].0.header, runs[1].0.header, "{:?}", runs[1].0.faults);
         traffic.handle_executed(&runs[0].0);
-        times.push(runs.map(|it| it.1));
+        times.push([runs.each_ref().map(|it| it.1), runs.each_ref().map(|it| it.2)]);
     }
-    let [native, module] = [0, 1].map(|which| median(times.iter().map(|it| it[which])));
-    let ratio = median(times.iter().map(|[native, module]| module / native));
-    println!("processor ms a tick: native {native:.1}, module {module:.1}; ratio {ratio:.3}");
+    for (clock, name) in ["processor", "wall"].into_iter().enumerate() {
+        let times = || times.iter().map(|it| it[clock]);
+        let [native, module] = [0, 1].map(|which| median(times().map(|it| it[which])));
+        let ratio = median(times().map(|[native, module]| module / native));
+        println!("{name} ms a tick: native {native:.1}, module {module:.1}; ratio {ratio:.3}");
+    }
 }
 
 fn fuel() {
     static USED: Mutex<BTreeMap<String, Vec<u64>>> = Mutex::new(BTreeMap::new());
-    let rules =
-        Observed::leak(load(&built("hollowmere")), |module, context, entry, ledger, fuel| {
-            let (kind, units) = match entry {
-                Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
-                Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
-                Entry::Join(..) => ("join".into(), 8),
-                Entry::Settle(_, all) => {
-                    let units: u64 = all.iter().map(|it| u64::from(it.call.price())).sum();
-                    (format!("settle under {:5} units", (units + 1).next_power_of_two()), units)
-                }
-                _ => ("first".into(), 1),
-            };
-            let before = *fuel;
-            let ending = module.call(context, entry, ledger, fuel);
-            USED.lock().entry(kind).or_default().push((before - *fuel) / units);
-            ending
-        });
+    let rules = Observed::leak(load(MODULE), |module, context, entry, ledger, fuel| {
+        let (kind, units) = match entry {
+            Entry::Apply(call) if call.verb.is_empty() => ("apply".into(), 1),
+            Entry::Apply(call) => (format!("apply {:02x}", call.verb[0]), call.price().into()),
+            Entry::Join(..) => ("join".into(), 8),
+            Entry::Settle(_, all) => {
+                let units: u64 = all.iter().map(|it| u64::from(it.call.price())).sum();
+                (format!("settle under {:5} units", (units + 1).next_power_of_two()), units)
+            }
+            _ => ("first".into(), 1),
+        };
+        let before = *fuel;
+        let ending = module.call(context, entry, ledger, fuel);
+        USED.lock().entry(kind).or_default().push((before - *fuel) / units);
+        ending
+    });
     let params = WorldParams::derive(11, 4000, 24_000, 8);
-    let context = Context { version: VERSION_NEWEST, ..Context::new(&params) };
+    let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
     let (mut story, mut mob) = (Story::new(rules, context, 1), Mob::new(&params, 1, 30));
     for tick in 1..=400 {
         let count = [20, 1000, 5000][tick as usize % 3];
@@ -187,7 +189,7 @@ fn compiling() {
         let (loaded, processor_ms, _) = timed(|| Module::load(wasm).map(drop));
         println!("{name:44} {:7} bytes, {processor_ms:6.0} ms {loaded:?}", wasm.len());
     };
-    time("hollowmere", &built("hollowmere"));
+    time("hollowmere", MODULE);
     for (locals, count) in [(1000, 3000), (1000, 300), (4, 3000), (4, 300)] {
         let each = |count, text: &dyn Fn(usize) -> String| String::from_iter((0..count).map(text));
         let bump = |at: usize| {

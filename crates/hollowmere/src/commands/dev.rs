@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, default_value_t = 7700)]
     port: u16,
     #[command(flatten)]
-    new_world: dev::NewWorld,
+    options: dev::Options,
 }
 
 #[derive(clap::Subcommand)]
@@ -53,7 +53,7 @@ fn parse_side(text: &str) -> Result<Vec<usize>, std::num::ParseIntError> {
 
 pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let (verb, order) = match args.control {
-        None => return dev::run(program, &args.dir, args.port, &args.new_world).await,
+        None => return dev::run(program, &args.dir, args.port, &args.options).await,
         Some(Control::Stop { witnesses }) => ("stop", Order { witnesses, ..Order::default() }),
         Some(Control::Start { witnesses }) => ("start", Order { witnesses, ..Order::default() }),
         Some(Control::Split { sides }) => ("split", Order { sides, ..Order::default() }),

@@ -64,9 +64,14 @@ impl Witnesses {
     pub async fn prepare(
         world: &Path,
         founding: &Founding,
+        page: Option<&Path>,
         has_relays: bool,
     ) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
+        let page = page.map(std::path::absolute).transpose()?;
+        let page =
+            page.map(|it| format!("page = {}\n", toml::Value::from(it.display().to_string())));
+        let page = page.unwrap_or_default();
         let mut reserved = Vec::new();
         for name in &names {
             let public = ReservedPort::noted_in(&world.join(name).join("public-address"))?;
@@ -106,7 +111,7 @@ impl Witnesses {
                  # The whole world is in one folder, so its witnesses can only be restored together.\n\
                  standing_word = 'never-restored'\n\
                  {ONE_ADDRESS}joins_per_site = 100000\nrelays = {relayed:?}\n\
-                 indexes = ['http://{index}']\n\
+                 indexes = ['http://{index}']\n{page}\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n\
                  # The public port is kept from an earlier run, and may be taken for UDP by now.\n\
                  listen_followers = '{followers}'\n"

@@ -43,7 +43,7 @@ impl RelayNode {
         let sentry = Sentry::new(card.ed25519);
         let line = Box::new(line::Lines::new(sentry.link.clone(), &config.follow)?);
         let workers = Workers::for_relay(config.threads);
-        let relay = Relay::new(founding.clone(), line, Box::new(MachineClock), workers);
+        let relay = Relay::new(founding.clone(), line, Box::<MachineClock>::default(), workers);
         Ok(Self { program, config, founding, card, relay, addresses, sentry })
     }
 
@@ -63,8 +63,8 @@ impl RelayNode {
             ..Default::default()
         };
         let gateway = Gateway::for_relay(feed, upstream, gateway);
-        let port::Ports { public, links, admin, .. } =
-            port::open(&gateway, (self.program.page)(), config).await?;
+        let page = crate::page::choose(self.program, &self.founding.game, config.page.as_deref())?;
+        let port::Ports { public, links, admin, .. } = port::open(&gateway, page, config).await?;
         let routes = admin::routes(self, gateway);
         let (witness, world) = (&self.card.name, self.founding.id());
         tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");

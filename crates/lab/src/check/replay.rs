@@ -3,11 +3,12 @@
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::Result;
-use hollowmere::replay::{Replay, Source};
+use hollowmere::{
+    Program,
+    replay::{Replay, Source},
+};
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
-use hollowmere_rules::Hollowmere;
-use hollowmere_state::{Execute, Executed, Threads};
-use hollowmere_testing::first_world;
+use hollowmere_state::{Execute, Executed, Loader, Origin, Threads, World};
 
 use super::{Findings, Promise, Verdict, succession};
 use crate::bots::record::View;
@@ -25,7 +26,12 @@ pub fn replay_archive(
     let threads = Threads::new(std::thread::available_parallelism()?.get().min(8));
     let mut source = Source::open(founding, &[archive.to_string_lossy()])?;
     let confirm = |_: &_, executed: &_| confirm_views(founding, executed, views, findings);
-    let replayed = Replay::open(founding, &Hollowmere, scratch.path(), &threads, |_, _| ())
+    let library = Program::HOLLOWMERE.library(founding);
+    if let Some(module) = founding.founding_module() {
+        let own = Program::HOLLOWMERE.module_with(module);
+        library.found_on(&own.map_or_else(|| source.founding_module(module), Ok)?)?;
+    }
+    let replayed = Replay::open(founding, library, scratch.path(), &threads, |_, _| ())
         .and_then(|mut replay| replay.run(&mut source, last, confirm));
     if let Err(error) = replayed {
         findings.add(Promise::Replay, format!("{error:#}"));
@@ -44,8 +50,7 @@ pub fn replay_in_memory(
     let (known, founding) = (founding, &Arc::new(founding.fresh()));
     // That differs from this build only in a run whose seats have all gone over to it.
     let executor = crate::sim::NextBuild::new(founding.clone());
-    let origin = hollowmere_state::Origin::Recorded(founding.first_state);
-    let mut state = (first_world(&founding.world).founded_as(origin), founding.first_header());
+    let mut state = (first_world(founding), founding.first_header());
     for record in history {
         if !Action::check_all(record.inputs.iter(), founding, &mut rand::rng()) {
             let case = format!("tick {} holds an action that its key did not sign", record.tick());
@@ -73,6 +78,29 @@ pub fn replay_in_memory(
         confirm_views(founding, &executed, views, findings);
         state = (executed.world, executed.header);
     }
+}
+
+/// Shows every state of a history that has [replayed](replay_in_memory).
+pub fn each_state(
+    founding: &Arc<Founding>,
+    history: &[Arc<TickRecord>],
+    mut show: impl FnMut(&World),
+) {
+    let executor = crate::sim::NextBuild::new(founding.clone());
+    let (mut world, mut header) = (first_world(founding), founding.first_header());
+    for record in history {
+        Executed { world, header, .. } =
+            executor.execute(&world, &header, &record.inputs).expect("it replays");
+        show(&world);
+    }
+}
+
+fn first_world(founding: &Founding) -> World {
+    let library = Program::HOLLOWMERE.library(founding);
+    let module = founding.founding_module().and_then(|it| Program::HOLLOWMERE.module_with(it));
+    module.inspect(|wasm| library.take_founding_module(wasm));
+    World::first(library, founding.first_context(), &Threads::ONE)
+        .founded_as(Origin::Recorded(founding.first_state))
 }
 
 fn confirm_views(

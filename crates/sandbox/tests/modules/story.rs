@@ -10,9 +10,9 @@ use hollowmere_state::{
 use hollowmere_testing::{Deed, TestCommittee, replica};
 use std::{fmt, sync::Arc};
 
-/// One of the examples of `hollowmere-guest`.
+/// What `cargo xtask modules` has left in `target/`.
 pub fn built(name: &str) -> Vec<u8> {
-    let folder = "../../target/modules/wasm32-unknown-unknown/module/examples";
+    let folder = "../../target";
     let wasm = std::fs::read(format!("{}/{folder}/{name}.wasm", env!("CARGO_MANIFEST_DIR")));
     wasm.expect("run `cargo xtask modules` first")
 }
@@ -27,11 +27,11 @@ pub fn handmade(items: &str, body: &str) -> Vec<u8> {
     let text = format!(
         r#"(module
             (import "hollowmere1" "set_page" (func $set_page (param i32 i32 i32 i32)))
+            (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
+            (data (i32.const 32) "\30\00\00\00\10\00\00\00")
             {items}
             (memory 4)
             (global (export "inbox") i32 (i32.const 1024))
-            (data (i32.const 0) "\10\00\00\00\02\00\00\00\01\00\00\00\00\00\00\00\01x")
-            (data (i32.const 32) "\30\00\00\00\10\00\00\00")
             (func $apply (local $a i32) (local $b i32) (local $c i32) (local $d i32) {body})
             (func (export "run") (param $entry i32) (result i32) (local $page i32)
                 (if (i32.eq (local.get $entry) (i32.const 5)) (then (call $apply)))
