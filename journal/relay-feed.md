@@ -52,7 +52,17 @@ The feed is larger than the prototype's, for three reasons that were not measure
 | At the witnesses | 884; 919; 907 | 1,167; 1,184; 1,179 |
 | At their relays | 961; 979; 979 | 1,213; 1,223; 1,234 |
 
-So a relay added 46, 39 and 55 ms to the p99, where we allow 50. The path explains 20.
+So a relay added 46, 39 and 55 ms to the p99, where we allow 50. The path explains 20. Three more pairs, on three other cores, gave 60, 38 and 61.
+
+The relay's loops were then moved to its link's thread, which no longer yields to the rounds. That saves two wakings each way, but **no gain was shown**: the machine was ten times overloaded by then.
+
+| p99, ms | |
+| --- | --- |
+| At the witnesses | 1,214; 1,193; 1,199 |
+| At relays, before | 1,236; 1,882; 1,229 |
+| At relays, after | 1,431; 1,281; 1,222; and not in turn 1,415; 1,224; 1,235 |
+
+In two of those runs the slowest 0.1% waited 4 to 5 s, and we have not found why. Only a quiet machine can say whether the limit is met.
 
 **Released clients.** The command line of 6df7ebea joined, spoke, travelled, looked and watched in a world that had only relays, and its TypeScript and Python woodcutters ran to their ends. That was one run by hand.
 

@@ -44,8 +44,10 @@ impl Serving {
     /// Takes followers' calls on `socket`, and shows them `key`.
     pub fn answer_links(&self, socket: UdpSocket, key: &SecretKey) -> io::Result<LinkServer> {
         let ((built, handle), (_running, stopped)) = (mpsc::channel(), oneshot::channel());
+        // A relay casts no vote, and all its players wait for its link.
+        let niceness = if self.gateway.upstream().is_some() { 0 } else { NICENESS };
         thread::Builder::new().name("followers".into()).spawn(move || {
-            hollowmere_host::yield_to_voting(NICENESS);
+            hollowmere_host::yield_to_voting(niceness);
             match runtime::Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => {
                     let _ = built.send(Ok(runtime.handle().clone()));

@@ -68,9 +68,12 @@ impl RelayNode {
         let routes = admin::routes(self, gateway);
         let (witness, world) = (&self.card.name, self.founding.id());
         tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");
+        // On the link's own thread, an action or a certificate waits for no other thread to wake.
+        let relay = self.relay.clone();
+        let running = links.runtime().spawn(async move { relay.run().await });
         tokio::select! {
             served = axum::serve(admin, routes).into_future() => served?,
-            () = self.relay.run() => unreachable!("it runs for ever"),
+            _ = running => bail!("a bug has ended the feed; report it, and start the relay again"),
             () = links.failed() => bail!("the listener for the witness has failed; start the relay again"),
             () = stop => tracing::info!("stopping"),
         }
