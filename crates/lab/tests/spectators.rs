@@ -73,15 +73,13 @@ fn spectators_who_take_most_of_the_links_cost_the_players_no_time() {
     assert!(after <= before + 50, "{before} ms alone, and {after} ms beside spectators");
 }
 
-/// Known issue, as is the next: see `journal/spectators.md`. This stands for 7,500 new connections a second at each gateway.
+/// This stands for 7,500 new connections a second at each gateway.
 #[test]
-#[should_panic(expected = "Players, for")]
 fn a_rush_of_spectators_costs_the_players_no_time() {
     watched_crowd(600, 1);
 }
 
 #[test]
-#[should_panic(expected = "Players, for")]
 fn spectators_who_find_no_room_and_dial_again_cost_the_players_no_time() {
     watched_crowd(100, 9);
 }
