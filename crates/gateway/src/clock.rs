@@ -11,10 +11,10 @@ pub(crate) fn now() -> Instant {
     hollowmere_network::moment(tokio::time::Instant::now().into_std())
 }
 
-pub(crate) struct MachineClock(Mutex<Cores>);
+pub struct MachineClock(Mutex<Cores>);
 
-impl MachineClock {
-    pub fn new() -> Self {
+impl Default for MachineClock {
+    fn default() -> Self {
         Self(Cores::new().into())
     }
 }

@@ -18,7 +18,6 @@ use crate::{
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
-use hollowmere_game::Game;
 use hollowmere_governance::{amendment, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -27,6 +26,7 @@ use hollowmere_protocol::{
     api::Reason,
     keys::PublicKey,
 };
+use hollowmere_state::Rulebook;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
-    game: Option<&'static dyn Game>,
+    game: Option<Rulebook<'static>>,
     state: Mutex<State>,
 }
 
@@ -162,7 +162,7 @@ impl Door {
     }
 
     /// The game then turns away the joins that it would refuse.
-    pub fn with_game(self, game: Option<&'static dyn Game>) -> Self {
+    pub fn with_game(self, game: Option<Rulebook<'static>>) -> Self {
         Self { game, ..self }
     }
 
@@ -252,7 +252,7 @@ impl Door {
                     Ok(action) => state.admit(ticket, allowance, now, || submit(action)),
                     Err(error) => {
                         state.wary_until = now + WARINESS;
-                        ticket.sender.record.lock().forgeries.spend(1, now);
+                        ticket.sender.note_forgery(now);
                         Err(flaw(error))
                     }
                 };
@@ -437,6 +437,10 @@ impl Sender {
         Self { origin, connection, record: Arc::new(record.into()) }
     }
 
+    pub fn note_forgery(&self, now: Instant) {
+        self.record.lock().forgeries.spend(1, now);
+    }
+
     /// A network has one share of a full lane for each of its first few streams, or the phones behind a carrier's address
     /// would together get as much as one player at home, and most would take the door for shut.
     pub fn take_share(&self, share: u8) {
@@ -454,7 +458,8 @@ impl Sender {
     }
 }
 
-fn flaw(error: ActionError) -> Reason {
+/// Why an action is refused that is wrong in itself.
+pub fn flaw(error: ActionError) -> Reason {
     match error {
         ActionError::Oversized => Reason::Oversized,
         ActionError::OtherWorld => Reason::OtherWorld,

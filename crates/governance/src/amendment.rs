@@ -6,9 +6,11 @@
 //! version. `docs/amendments.md` has the bytes.
 
 use crate::{
-    Ballot, Records, RecordsMut,
-    ballot::{Choice, count_ballots},
-    records::{tagged, untagged},
+    Records, RecordsMut,
+    ballot::Choice,
+    modules,
+    proposal::{Proposal, Source},
+    records::{TAG, tagged, untagged},
     upgrades::Upgrades,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -88,6 +90,10 @@ impl fmt::Display for Amendment {
 }
 
 impl Schedule {
+    pub fn of(records: &impl Records, founding: &Founding) -> Self {
+        Self::from_record(records.read(SCHEDULE_ID).as_deref(), founding)
+    }
+
     /// `record` is that of [`SCHEDULE_ID`].
     pub fn from_record(record: Option<&[u8]>, founding: &Founding) -> Self {
         let founded = Self::steady(founding.rules_version, founding.tick_work, Tick(0));
@@ -118,23 +124,44 @@ impl Schedule {
         if tick >= self.amendment.first_tick { self.amendment.version } else { self.version_before }
     }
 
-    /// Whether a quorum for `choice` in `tick` would adopt it. Any other vote for a change is void.
-    pub fn may_adopt(&self, choice: Amendment, tick: Tick, founding: &Founding) -> bool {
-        choice != Amendment::NONE && self.amended(choice, tick, founding).is_some()
+    /// The same until `tick`, and no amendment after it.
+    pub(crate) fn steady_from(&self, tick: Tick) -> Self {
+        Self::steady(self.version_at(tick), self.tick_work_at(tick), tick)
     }
 
-    /// What the schedule becomes if a quorum's votes name `choice` at the end of `tick`.
+    /// Whether a quorum for `proposal` in `tick`, whose rules come from `in_force`, would adopt it. Any
+    /// other vote for a change is void.
+    pub fn may_adopt(
+        &self,
+        proposal: Proposal,
+        in_force: Option<Source>,
+        tick: Tick,
+        founding: &Founding,
+    ) -> bool {
+        proposal != Proposal::NONE && self.amended(proposal, in_force, tick, founding).is_some()
+    }
+
+    /// What the schedule becomes if a quorum's votes name `proposal` at the end of `tick`.
     ///
     /// The notice runs from this tick, however old the votes are, because cheats can hold back the
     /// deciding ones. Calling off needs no notice, since every build has the rules in force.
-    fn amended(&self, choice: Amendment, tick: Tick, founding: &Founding) -> Option<Self> {
-        let steady = Self::steady(self.version_at(tick), self.tick_work_at(tick), tick);
+    pub(crate) fn amended(
+        &self,
+        proposal: Proposal,
+        in_force: Option<Source>,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Option<Self> {
+        let (choice, steady) = (proposal.amendment, self.steady_from(tick));
         if choice == Amendment::NONE {
             return (self.amendment.first_tick > tick).then_some(steady);
         }
+        // History names a module by its hash, so only native rules need a new number for each change.
+        let is_new_module = proposal.module().is_some() && proposal.source != in_force;
         let version = match choice.version {
             0 => steady.version_before,
             version if version > steady.version_before => version,
+            version if version == steady.version_before && is_new_module => version,
             _ => return None,
         };
         let tick_work = match choice.tick_work {
@@ -142,7 +169,8 @@ impl Schedule {
             tick_work if founding.tick_work_range().contains(&tick_work) => tick_work,
             _ => return None,
         };
-        let is_change = (version, tick_work) != (steady.version_before, steady.tick_work_before);
+        let is_change = is_new_module
+            || (version, tick_work) != (steady.version_before, steady.tick_work_before);
         let amendment = Amendment { version, tick_work, ..choice };
         (is_change && choice.leaves_notice(tick, founding)).then_some(Self { amendment, ..steady })
     }
@@ -151,24 +179,27 @@ impl Schedule {
 /// Counts a tick's votes, which are its inputs under the highest reserved ids, and gives each one's outcome.
 pub(crate) fn count_votes(
     records: &mut impl RecordsMut,
-    actions: &[Action],
+    (actions, has_upload_ended): (&[Action], bool),
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let outcomes = count_ballots::<Amendment>(records, actions, tick, founding);
-    let schedule = Schedule::from_record(records.read(SCHEDULE_ID).as_deref(), founding);
-    if (outcomes.iter().any(Option::is_some) || Upgrades::of(records).recounts(tick, founding))
-        && let Some(choice) = choice_of_quorum(records, founding.committees.at(tick))
-        && let Some(schedule) = schedule.amended(choice, tick, founding)
+    let outcomes = Vec::from_iter(actions.iter().map(|action| {
+        let record = Proposal::record_after(action, records, tick, founding)?;
+        records.write(action.citizen, record);
+        Some(vec![TAG])
+    }));
+    let has_news = has_upload_ended || outcomes.iter().any(Option::is_some);
+    if (has_news || Upgrades::of(records).recounts(tick, founding))
+        && let Some(proposal) = choice_of_quorum(records, founding.committees.at(tick))
     {
-        records.write(SCHEDULE_ID, tagged(&schedule));
+        modules::follow_quorum(records, proposal, tick, founding);
     }
     outcomes
 }
 
-fn choice_of_quorum(records: &impl Records, committee: &Committee) -> Option<Amendment> {
-    let choice = |id| Some(Ballot::from_record(records.read(voter_id(id)).as_deref())?.choice);
-    let choices: Vec<Amendment> = committee.witness_ids().filter_map(choice).collect();
-    let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
+fn choice_of_quorum(records: &impl Records, committee: &Committee) -> Option<Proposal> {
+    let choice = |id| Proposal::of_record(records.read(voter_id(id)).as_deref());
+    let choices: Vec<Proposal> = committee.witness_ids().filter_map(choice).collect();
+    let support = |choice: &Proposal| choices.iter().filter(|&other| other == choice).count();
     choices.iter().copied().find(|choice| support(choice) >= committee.quorum())
 }

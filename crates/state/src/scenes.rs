@@ -7,13 +7,14 @@ use crate::{
     Threads, World,
     cache::{BATCH, prefetch, prefetch_counts_before},
     entities::Entities,
-    sights::{SightChange, Sights},
+    sights::{Seen, SightChange, Sights},
     tree::{Leaf, Tree},
 };
 use bytes::Bytes;
 use foldhash::HashMap;
 use hollowmere_protocol::{
-    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
+    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SceneError,
+    Shares, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use parking_lot::Mutex;
@@ -24,6 +25,9 @@ const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 64;
+
+/// A task takes whole areas, with about so many changes.
+const SHARE_CHANGES: usize = 1024;
 
 /// More than any tick has. A whole world's sights are sorted in rounds, which bounds their memory.
 const CHANGES_AT_ONCE: usize = 1 << 20;
@@ -124,6 +128,12 @@ pub struct SceneDeltas {
 }
 
 impl SceneDeltas {
+    /// `leaves` must rise strictly, and have a delta each.
+    pub fn new(leaves: Vec<u32>, deltas: Vec<SceneDelta>) -> Self {
+        assert!(leaves.len() == deltas.len() && leaves.is_sorted_by(|a, b| a < b));
+        Self { starts: vec![OnceLock::new(); leaves.len()], leaves, deltas }
+    }
+
     /// `None` if nothing changed there.
     pub fn get(&self, area: Area) -> Option<&SceneDelta> {
         Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
@@ -167,28 +177,30 @@ pub(crate) fn follow(
 ) -> (Scenes, SceneDeltas) {
     sights.extend(fade(scenes, (entities, tick), changed, threads));
     let change_areas = || {
-        let count: usize = sights.iter().map(|sights| sights.changes().len()).sum();
+        let lists = Vec::from_iter(sights.iter().map(|sights| &sights.changes[..]));
+        let count: usize = lists.iter().map(|list| list.len()).sum();
         let round_count = count.div_ceil(CHANGES_AT_ONCE).next_power_of_two();
-        let (mut changes, mut changed) = (Vec::with_capacity(count / round_count), Vec::new());
+        let mut changed = Vec::new();
         for round in 0..round_count {
-            changes.clear();
-            for sights in &sights {
-                changes.extend(
-                    sights.changes().filter(|it| it.leaf as usize & (round_count - 1) == round),
-                );
-            }
-            threads.sort(&mut changes, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
-            let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-            let batches = areas.chunks(SCENES_AT_ONCE).collect();
-            changed.reserve(areas.len());
-            changed
-                .extend(threads.map(batches, |it| next_scenes(scenes, it)).into_iter().flatten());
+            let own = |list: usize, seen: &Seen| {
+                let is_own = usize::from(seen.leaf) & (round_count - 1) == round;
+                is_own.then(|| sights[list].change(seen))
+            };
+            let length = SHARE_CHANGES * round_count;
+            let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
+            let next = threads.map(shares.numbers(), |number| {
+                let mut changes = shares.gather(number);
+                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
+                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
+            });
+            changed.reserve(next.iter().flatten().map(Vec::len).sum());
+            next.into_iter().flatten().for_each(|some| changed.extend(some));
         }
         changed.sort_unstable_by_key(|(leaf, _)| leaf.index);
         let (changed, deltas): (Vec<_>, _) = changed.into_iter().unzip();
         let leaves = Vec::from_iter(changed.iter().map(|leaf| leaf.index));
-        let starts = vec![OnceLock::new(); leaves.len()];
-        (scenes.tree.with(changed, threads), SceneDeltas { leaves, deltas, starts })
+        (scenes.tree.with(changed, threads), SceneDeltas::new(leaves, deltas))
     };
     let ((tree, deltas), visible) = threads.join(change_areas, || visible_after(scenes, &sights));
     (Scenes { tree, tick, visible, copies: Arc::default() }, deltas)
@@ -211,14 +223,39 @@ fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, S
     });
     ahead.next();
     let news = Scene::apply_each(olds.iter().copied().zip(&deltas).inspect(|_| _ = ahead.next()));
-    let news = news.expect("the keys are distinct and sorted");
-    let hashed = leaves.into_iter().zip(Scene::hash_each(&news));
-    let changed = hashed.zip(news).map(|((index, hash), scene)| Leaf {
+    hashed(&leaves, news.expect("the keys are distinct and sorted")).zip(deltas).collect()
+}
+
+fn hashed(leaves: &[u32], scenes: Vec<Scene>) -> impl Iterator<Item = Leaf<Scene>> {
+    let hashed = leaves.iter().zip(Scene::hash_each(&scenes));
+    hashed.zip(scenes).map(|((&index, hash), scene)| Leaf {
         index,
         hash,
         value: (hash != Hash::EMPTY).then(|| Arc::new(scene)),
-    });
-    changed.zip(deltas).collect()
+    })
+}
+
+impl Scenes {
+    /// The scenes of `tick`, from deltas that another node made. The list of the visible is left empty.
+    pub fn with_deltas(
+        &self,
+        tick: Tick,
+        deltas: &SceneDeltas,
+        threads: &Threads,
+    ) -> Result<Self, SceneError> {
+        if deltas.leaves.last().is_some_and(|last| last >> (2 * SCENE_DEPTH) > 0) {
+            return Err(SceneError);
+        }
+        let batches =
+            deltas.leaves.chunks(SCENES_AT_ONCE).zip(deltas.deltas.chunks(SCENES_AT_ONCE));
+        let batches = threads.map(batches.collect(), |(leaves, deltas)| {
+            let olds = self.tree.get_many(leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+            Ok(Vec::from_iter(hashed(leaves, Scene::apply_each(olds.zip(deltas))?)))
+        });
+        let batches: Vec<_> = batches.into_iter().collect::<Result<_, _>>()?;
+        let tree = self.tree.with(batches.into_iter().flatten().collect(), threads);
+        Ok(Self { tree, tick, visible: Arc::default(), copies: Arc::default() })
+    }
 }
 
 /// What time alone does to the visible citizens whose records did not change.

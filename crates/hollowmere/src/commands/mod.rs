@@ -3,6 +3,7 @@
 pub mod act;
 mod advice;
 pub mod amend;
+pub mod build;
 pub mod cold;
 pub mod dev;
 pub mod doctor;
@@ -14,11 +15,14 @@ pub mod look;
 pub mod move_out;
 pub mod nominate;
 mod ports;
+pub mod relay;
 pub mod reopen;
 pub mod replay;
 pub mod retire;
 pub mod share_history;
 pub mod status;
+pub mod test_world;
+pub mod try_module;
 pub mod verify;
 pub mod version;
 mod voter;
@@ -61,6 +65,10 @@ impl Command {
 pub enum EngineCommand {
     /// Run a small world on this machine, with witnesses, bots and the page.
     Dev(dev::Args),
+    /// Build a game's rules as a module, with the same hash wherever it is built.
+    Build(build::Args),
+    #[command(hide = true)]
+    TestWorld(test_world::Args),
 
     // Checking.
     /// Execute history again from tick 0, and compare every state hash.
@@ -76,6 +84,8 @@ pub enum EngineCommand {
     Found(found::Step),
     /// Run a witness, or without a key a follower.
     Witness(witness::Args),
+    /// Serve a witness's players from a machine that has no key and no state.
+    Relay(relay::Args),
     /// Show every witness as the one on this machine sees it.
     Status(status::Args),
     /// Wait until enough of the remaining witnesses hold the history of one that has left.
@@ -89,6 +99,8 @@ pub enum EngineCommand {
     Reopen(reopen::Step),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Show a module's hash, and what it would change in the world's newest ticks.
+    TryModule(try_module::Args),
     /// Vote that the seats share old history, instead of each keeping all of it.
     ShareHistory(share_history::Args),
     /// Vote to give a seat to a new operator or a new key.
@@ -106,8 +118,18 @@ pub enum EngineCommand {
 
 impl EngineCommand {
     pub fn run(self, program: Program) -> anyhow::Result<()> {
+        // These print what players wrote, which must stay as it is.
+        let quotes_players = matches!(self, Self::Replay(_) | Self::Verify(_) | Self::TestWorld(_));
+        if program.game.name() != Program::HOLLOWMERE.game.name()
+            && !quotes_players
+            && let Some(name) = std::env::current_exe()?.file_name()
+        {
+            crate::output::advise_to_run(&name.to_string_lossy());
+        }
         match self {
             Self::Dev(args) => block_on(dev::run(program, args)),
+            Self::Build(args) => build::run(args),
+            Self::TestWorld(args) => test_world::run(args),
 
             // Checking.
             Self::Replay(args) => replay::run(program, args),
@@ -117,12 +139,14 @@ impl EngineCommand {
             Self::Init(args) => init::run(args),
             Self::Found(step) => found::run(program, step),
             Self::Witness(args) => witness::run(program, args),
+            Self::Relay(args) => relay::run(program, args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Reopen(step) => block_on(reopen::run(step)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::TryModule(args) => try_module::run(program, args),
             Self::ShareHistory(args) => block_on(share_history::run(args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Cold(step) => block_on(cold::run(step)),
@@ -143,7 +167,7 @@ pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::
 }
 
 /// For this machine's own ports, which no proxy of the environment's can reach.
-fn local_http() -> reqwest::Result<reqwest::Client> {
+pub(crate) fn local_http() -> reqwest::Result<reqwest::Client> {
     reqwest::Client::builder()
         .no_proxy()
         .tls_certs_only([])

@@ -6,7 +6,6 @@ use std::{collections::BTreeSet, time::Duration};
 use hollowmere_witness::PhaseLabel;
 
 use super::{Controls, say};
-use crate::admin::Report;
 
 const PAUSE: Duration = Duration::from_secs(1);
 const EDITED: &str = "These rules no longer fit this world: they give another result for a tick that it \
@@ -14,17 +13,11 @@ const EDITED: &str = "These rules no longer fit this world: they give another re
 
 /// Runs for ever.
 pub async fn show(controls: &Controls) {
-    let client = reqwest::Client::builder().no_proxy().timeout(5 * PAUSE).build();
-    let (client, mut shown) = (client.expect("the settings are sound"), BTreeSet::new());
+    let mut shown = BTreeSet::new();
     loop {
         tokio::time::sleep(PAUSE).await;
-        let witnesses = controls.witnesses.lock().await.view();
         let (mut lines, mut phases) = (Vec::new(), Vec::new());
-        for witness in witnesses {
-            let url = format!("{}/status", witness.admin_url);
-            // A witness that does not answer is starting, or was stopped on purpose.
-            let Ok(answer) = client.get(url).send().await else { continue };
-            let Ok(report) = answer.json::<Report>().await else { continue };
+        for (witness, report) in controls.reports().await {
             lines.extend(report.faults.iter().map(|fault| format!("A bug in the rules: {fault}")));
             lines.extend(match &report.status.phase {
                 PhaseLabel::Stopped(why) => {
