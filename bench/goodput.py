@@ -1,4 +1,4 @@
-"""Goodput from one to four times the capacity, short of processor and short of link.
+"""Goodput as the load grows fourfold, short of processor and short of link.
 
     python3 bench/goodput.py run LAB SEED [TRIAL OPTIONS]   eight trials side by side, as root on 32 cores; prints a line for each
     python3 bench/goodput.py plot                           draws goodput.svg from results/goodput.json
@@ -13,21 +13,27 @@ import sys
 import tempfile
 
 BENCH = pathlib.Path(__file__).parent
-# About what either world bears with 2,400 players. A bot sends at most 2 actions a tick, which is four times that.
-CAPACITY = 2_000
-LOADS = [CAPACITY * times for times in (1, 2, 3, 4)]
-SHORTAGES = {"cores": "Seven witnesses on one core", "link": "Links of 12 Mbit/s, declared as 100"}
+# A title, the players, and the least load. A bot sends at most 2 actions a tick, which is about four times that.
+SHORTAGES = {
+    "cores": ("Seven witnesses on one core", 2_400, 2_000),
+    "link": ("Links of 12 Mbit/s, declared as 40", 1_900, 1_500),
+}
 CORES_EACH = 4
+
+
+def loads(shortage: str) -> list[int]:
+    return [SHORTAGES[shortage][2] * times for times in (1, 2, 3, 4)]
 
 
 def workload(shortage: str, load: int, seed: int) -> str:
     text = (BENCH.parent / f"workloads/box-overload-{shortage}.toml").read_text()
-    text = re.sub(r"(?m)^seed = .*", f"seed = {seed}", text).replace("declared_mbit_s = 40", "declared_mbit_s = 100")
+    text = re.sub(r"(?m)^seed = .*", f"seed = {seed}", text)
+    _, online, least = SHORTAGES[shortage]
     head, calm = text.split("[[phase]]")[:2]
-    for key, value in {"for_s": 14, "online": 2_400, "actions_per_s": CAPACITY // 2}.items():
+    for key, value in {"for_s": 14, "online": online, "actions_per_s": least // 2}.items():
         calm = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", calm)
     rush = f"for_s = 22\nmeasured = true\nactions_per_s = {load}\n"
-    return "[[phase]]\n".join([head, calm, rush, f"for_s = 16\nactions_per_s = {CAPACITY // 2}\n"])
+    return "[[phase]]\n".join([head, calm, rush, f"for_s = 16\nactions_per_s = {least // 2}\n"])
 
 
 def summary(out: pathlib.Path) -> dict[str, object]:
@@ -49,7 +55,7 @@ def run(lab: str, seed: int, options: list[str]) -> None:
     cores = sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as folder:
         trials = []
-        for index, (shortage, load) in enumerate((shortage, load) for shortage in SHORTAGES for load in LOADS):
+        for index, (shortage, load) in enumerate((shortage, load) for shortage in SHORTAGES for load in loads(shortage)):
             out = pathlib.Path(folder, f"{shortage}-{load}")
             out.with_suffix(".toml").write_text(workload(shortage, load, seed))
             own = ",".join(map(str, cores[index * CORES_EACH :][:CORES_EACH]))
@@ -70,12 +76,12 @@ def plot() -> None:
     scale = 200 / (most // 1_000 * 1_000 + 1_000)
     svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 700 360" font-family="sans-serif" font-size="13">']
     svg += ['<rect width="700" height="360" fill="white"/>', text(8, 18, "Actions verified within 2 s, per second. Each dot is a run")]
-    for left, (shortage, title) in zip((60, 410), SHORTAGES.items()):
+    for left, (shortage, (title, _, _)) in zip((60, 410), SHORTAGES.items()):
         svg.append(text(left, 44, title))
         for goodput in range(0, most + 1_000, 1_000):
             top = 260 - goodput * scale
             svg += [f'<path d="M{left} {top:.0f}h270" stroke="#e4e4e4"/>', text(left - 6, top + 4, f"{goodput:,}", anchor="end")]
-        lefts = {load: left + 15 + 80 * index for index, load in enumerate(LOADS)}
+        lefts = {load: left + 15 + 80 * index for index, load in enumerate(loads(shortage))}
         svg += [text(at, 278, f"{load:,}", anchor="middle") for load, at in lefts.items()]
         svg.append(text(left + 270, 296, "offered, per second", anchor="end"))
         for build in builds:

@@ -35,5 +35,5 @@ That is one run on a busy machine. [The benchmarks](../bench/README.md) have the
 
 - **A frame that was wholly shared counted as empty,** and was dropped. The gateway's tests missed it, since their scenes were long enough to be shared one by one. The simulator's checker found the gaps.
 - **Connections cost the players time before anybody knows that they are spectators'.** The simulator charges 100 µs for each, and puts it in one queue with the players' messages. At the scale of 7,500 a second for each gateway, players' actions wait behind them and expire. So they do when 22,500 spectators come for about 13,500 places at each of four gateways, since each who is refused dials all four.
-  A rush of players does the same there. A real gateway splits its rate of messages between running streams and new ones, which the simulator does not run, and the trial above shows no such collapse. But it had only 900 connections a second for each gateway. Two tests in `lab/tests/spectators.rs` are expected to fail.
+  A rush of players does the same there. A real gateway splits its rate of messages between running streams and new ones, which the simulator does not run, and the trial above shows no such collapse. But it had only 900 connections a second for each gateway. Two tests in `lab/tests/spectators.rs` were expected to fail. They pass since lean scenes and the brake that goes by busy cores, and we did not trace which did it.
 - **Shedding down to 32 spectators, and not 256,** was meant to end that storm. It began 2 s sooner, since those who are sent away dial too.

@@ -7,6 +7,10 @@ use std::time::Duration;
 
 /// One slow round may be a stall of the machine, so the best of so many counts.
 const ROUNDS: usize = 3;
+/// If all links are full, a lower cap makes updates shorter within so many ticks. Players who were sent away meanwhile
+/// would only ask the others for what they have missed. But no cap cures a round of over so many hundredths of a tick.
+const ROUNDS_FOR_THE_CAP: usize = 10;
+const CURABLE_PERCENT: u64 = 150;
 /// A write takes the processor about as long as two updates take to make.
 const EXTRA_UPDATES_PER_STREAM: u64 = 3;
 /// So many updates without surroundings are about as long as a usual one.
@@ -31,7 +35,8 @@ pub struct Bearing {
     /// With so few streams, they are not what makes a round slow.
     pub floor: u64,
     /// How many streams each of the last rounds would have served in a tick's time, the newest first.
-    rounds: [u64; ROUNDS],
+    rounds: [u64; ROUNDS_FOR_THE_CAP],
+    has_waited: bool,
     /// How many they would have served at least.
     proven: [u64; ROUNDS],
     /// What the mean stream of the last round costs, in usual ones.
@@ -53,7 +58,14 @@ impl Pace {
 
 impl Bearing {
     pub fn new(tick_length: Duration, floor: u64) -> Self {
-        Self { tick_length, floor, rounds: [u64::MAX; ROUNDS], proven: [0; ROUNDS], weight: 1.0 }
+        Self {
+            tick_length,
+            floor,
+            rounds: [u64::MAX; ROUNDS_FOR_THE_CAP],
+            has_waited: false,
+            proven: [0; ROUNDS],
+            weight: 1.0,
+        }
     }
 
     pub fn handle_round(&mut self, pace: Pace, took: Duration) {
@@ -64,6 +76,7 @@ impl Bearing {
         self.weight = 1.0 + pace.extra_weight as f64 / (streams * per_stream) as f64;
         // The time of a short round is mostly chance.
         let short = self.tick_length / 4;
+        self.has_waited = pace.has_waited;
         self.rounds.rotate_right(1);
         self.proven.rotate_right(1);
         self.proven[0] =
@@ -80,9 +93,15 @@ impl Bearing {
         (self.streams(percent) as f64 / self.weight) as u64
     }
 
+    /// With more streams than these, some must leave.
+    pub fn streams_max(&self) -> u64 {
+        let curable = self.rounds.into_iter().fold(0, u64::max).min(self.streams(CURABLE_PERCENT));
+        self.streams(100).max(if self.has_waited { curable } else { 0 })
+    }
+
     /// The usual streams whose round takes so many hundredths of a tick.
     pub fn streams(&self, percent: u64) -> u64 {
-        let best = self.rounds.into_iter().fold(0, u64::max);
+        let best = self.rounds[..ROUNDS].iter().copied().fold(0, u64::max);
         self.floor.max(best.saturating_mul(percent) / 100)
     }
 }

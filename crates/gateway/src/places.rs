@@ -186,7 +186,7 @@ impl Places {
         bearing.handle_round(pace, took);
         let count = inside.weight(&[]);
         let kept = bearing.streams(ROUND_PERCENT_KEPT);
-        while count > bearing.streams(100) && inside.weight(&[]) > kept {
+        while count > bearing.streams_max() && inside.weight(&[]) > kept {
             let leave = if inside.weight_max() > bounds.network_places {
                 inside.pop_heaviest()
             } else {

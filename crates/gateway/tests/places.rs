@@ -352,6 +352,16 @@ fn heavy_streams_leave_fewer_places_for_newcomers_and_cost_no_player_inside_its_
     assert_eq!(count_displaced(&guests), 0);
 }
 
+#[test]
+fn a_link_that_is_a_little_short_costs_nobody_a_place_before_a_lower_cap_could_help() {
+    let house = House::of(4_000);
+    let _guests = house.fill(1_000);
+    let pace = Pace { streams: 800, has_waited: true, ..Pace::default() };
+    let sent_away =
+        [(); 10].map(|()| house.places.handle_round(pace, Duration::from_millis(TICK_MS)));
+    assert_eq!(sent_away, [0, 0, 0, 0, 0, 0, 0, 0, 0, 240]);
+}
+
 /// Known issue: see `journal/bugs/starved-gateways.md`.
 #[test]
 #[should_panic(expected = "a player who was kept is behind")]
