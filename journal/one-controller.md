@@ -1,5 +1,7 @@
 # One controller: how much may a tick hold, if players are to get it in time?
 
+[Busy cores](busy-cores.md) has since replaced the sum of the stages and the stage of ordering, and has today's figures.
+
 **Decision.** A witness times three stages of every tick (ordering, execution, delivery), fits a time for each unit of work, and demands the cap that fits into one tick.
 Below the least cap, all doors hold back by the same figure from the final cut. A lane's room opens in thirds, and a queue that stands at a door is cut to half a tick.
 This replaces `for_processor`, `for_evidence`, `for_quorum`, `below_least_cap` with its memory of late certificates, and the door's "overloaded" timer. No format changed, and voters accept what they did.

@@ -101,6 +101,15 @@ On 64 machines the median pace then stood at 440 Mbit/s, and grew by only 0.4% a
 A short wait now counts only beyond the mean of the last ones. With 25 ms of jitter, a pace of 30 Mbit/s is back at its ceiling of 90 within 15 s, where it had reached 34 after 36 s.
 Taking that mean only from marks without players' bytes ahead of them gained nothing: while the pace is too low, there are none.
 
+## Logins after a start
+
+A shortened `box-deep` had logins of 8.4 s at the p99, where 6df7ebea had 0.36. The pace's climb took only 4 s of that. The gateway took the climbing pace for the link's rate, and put a third of the newcomers in line, whose far end returns after 8 s.
+
+While the pace grows by its largest steps, waiting for it now counts for nothing: not for logins, places or the cap. And the first pace is a hundredth of the declared rate, if that is over 10 Mbit/s.
+With 16,000 logins in 2 s at four gateways, the p99 went from 8,521 to 358 ms, in one run each. The two changes were not measured apart, and that trial declares 100 Gbit/s. With the default of 1,000 Mbit/s the climb remains.
+
+Bursts as probes were weighed. A new connection's window holds most of a login back, so they would prove up to three times too much, and what is left is no quicker than doubling.
+
 ## Wrong guesses
 
 - **Starting at the declared rate,** or at a 16th of it. What the queue drops stays in the players' sockets, and the kernel sends it again at no pace of ours. Resent stamps then seem late by a round trip. Saturated, votes stayed 1 to 8 s late. The pace now starts at 10 Mbit/s and has to prove each step.

@@ -48,7 +48,8 @@ impl Times {
         for line in machine.lines().filter_map(|line| line.strip_prefix("cpu")) {
             let (core, line) = line.split_once(' ')?;
             if core.parse().is_ok_and(|core| allowed.iter().any(|it| it.contains(&core))) {
-                let kinds = line.split(' ').take(8).map(|time| time.parse::<u64>().ok());
+                // Without the time that a host took, most of which is the waking of idle cores.
+                let kinds = line.split(' ').take(7).map(|time| time.parse::<u64>().ok());
                 let kinds = kinds.collect::<Option<Vec<_>>>()?;
                 times.all += kinds.iter().sum::<u64>();
                 // A core that waits for a disk is idle too.
@@ -83,7 +84,7 @@ mod tests {
     fn times(own: u64, others: u64, idle: u64) -> Times {
         let machine = format!(
             "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 {own} 0 0 0 0 0 0 0 7 0\ncpu1 0 0 0 {} 0 0 0 0 0 0\n\
-             cpu2 0 0 0 0 {idle} 0 0 0 0 0\ncpu3 0 0 0 0 0 0 0 {others} 0 0\nintr 5 5\n",
+             cpu2 0 0 0 0 {idle} 0 0 0 0 0\ncpu3 0 0 {others} 0 0 0 0 {own} 0 0\nintr 5 5\n",
             1_000 * idle
         );
         let process = format!("7 (a) b) S 1 7 7 0 -1 0 5 0 0 0 {own} 0 0 0 20 0 9");
