@@ -37,6 +37,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [packed-updates](packed-updates.md) | What can an update leave out, if every proof stays? |
+| [lean-updates](lean-updates.md) | How do a crowd's changes and a login fit in a quarter of their bytes, and what is slow among the other ways in? |
+| [fillers](fillers.md) | What does a tiny packet do for a lossy line, and why do datagrams stay small? |
 | [rounds](rounds.md) | Who writes the updates, and at what pace? |
 | [one-scheduler](one-scheduler.md) | Whose bytes go first, and what does a gateway give up when it cannot serve all? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
@@ -51,6 +53,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
 | [catching-up](catching-up.md) | What does it cost a gateway to give all its players the ticks of a halt? |
+| [cheats-under-load](cheats-under-load.md) | Where do players wait beside cheats, what may a spoiled term cost, and who should move? |
 | [nearest](nearest.md) | How does it find a near one, when the near ones may be cheats? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
@@ -115,6 +118,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [spreading](spreading.md) | How are players spread, with no gain for a cheat? |
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [one-controller](one-controller.md) | How much may a tick hold, if players are to get it in time? |
+| [busy-cores](busy-cores.md) | How does a witness see its limit before anything is late, and why did honest doors look shut? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [capacity](capacity.md) | What kept four cores from three times the peak? |
