@@ -62,7 +62,8 @@ The relay's loops were then moved to its link's thread, which no longer yields t
 | At relays, before | 1,236; 1,882; 1,229 |
 | At relays, after | 1,431; 1,281; 1,222; and not in turn 1,415; 1,224; 1,235 |
 
-In two of those runs the slowest 0.1% waited 4 to 5 s, and we have not found why. Only a quiet machine can say whether the limit is met.
+In two of those runs the slowest 0.1% waited 4 to 5 s, and we have not found why.
+On a quiet machine of 32 cores, before that change, a relay added **26, 27 and 25 ms**.
 
 **Released clients.** The command line of 6df7ebea joined, spoke, travelled, looked and watched in a world that had only relays, and its TypeScript and Python woodcutters ran to their ends. That was one run by hand.
 
@@ -74,6 +75,9 @@ In two of those runs the slowest 0.1% waited 4 to 5 s, and we have not found why
 
 ## Still open
 
+- **After a witness is killed, players wait up to 10 s in `box-relays`.** The likely cause was reasoned, not tested. A relay takes 2 s to notice, and up to 0.8 s more to say goodbye, and it swallows actions meanwhile, whereas a killed witness resets its players' connections at once.
+  That backlog then hits the other doors together, and `busy` makes clients hold their older actions back. The simulator's link fails at once, and it does not show the wait.
+  A shorter timeout would drop all players at every stall of the link. A TCP connection from the witness, whose reset tells of its death, would not.
 - Proofs of no receipt are needed only for updates that are not packed. Asking for them only then would save about a quarter of a large feed.
 - Forged actions reach the witness, where each costs a check until its stream is cut off.
 - A relay's witness is its only source, and gives only its word that it is current.
