@@ -45,6 +45,26 @@ The feed is larger than the prototype's, for three reasons that were not measure
 | The witness waits for the old link to time out | 3,204; 2,918; 2,912 | 2,753; 2,746; 3,127 |
 | **After 250 ms of silence it asks whether the relay has a new key** | 891; 684; 675 | 641; 678; 827 |
 
+**The wait** (`bench/workloads/relay-hop.toml`: 1,000 players, a relay 20 ms from each witness, 0.3% loss), in ms. All processes shared three cores of a busy machine, and in the last run the bots left updates unread for 312 ms.
+
+| | p50 | p99 |
+| --- | --- | --- |
+| At the witnesses | 884; 919; 907 | 1,167; 1,184; 1,179 |
+| At their relays | 961; 979; 979 | 1,213; 1,223; 1,234 |
+
+So a relay added 46, 39 and 55 ms to the p99, where we allow 50. The path explains 20. Three more pairs, on three other cores, gave 60, 38 and 61.
+
+The relay's loops were then moved to its link's thread, which no longer yields to the rounds. That saves two wakings each way, but **no gain was shown**: the machine was ten times overloaded by then.
+
+| p99, ms | |
+| --- | --- |
+| At the witnesses | 1,214; 1,193; 1,199 |
+| At relays, before | 1,236; 1,882; 1,229 |
+| At relays, after | 1,431; 1,281; 1,222; and not in turn 1,415; 1,224; 1,235 |
+
+In two of those runs the slowest 0.1% waited 4 to 5 s, and we have not found why.
+On a quiet machine of 32 cores, before that change, a relay added **26, 27 and 25 ms**.
+
 **Released clients.** The command line of 6df7ebea joined, spoke, travelled, looked and watched in a world that had only relays, and its TypeScript and Python woodcutters ran to their ends. That was one run by hand.
 
 ## Wrong guesses
@@ -55,6 +75,9 @@ The feed is larger than the prototype's, for three reasons that were not measure
 
 ## Still open
 
+- **After a witness is killed, players wait up to 10 s in `box-relays`.** The likely cause was reasoned, not tested. A relay takes 2 s to notice, and up to 0.8 s more to say goodbye, and it swallows actions meanwhile, whereas a killed witness resets its players' connections at once.
+  That backlog then hits the other doors together, and `busy` makes clients hold their older actions back. The simulator's link fails at once, and it does not show the wait.
+  A shorter timeout would drop all players at every stall of the link. A TCP connection from the witness, whose reset tells of its death, would not.
 - Proofs of no receipt are needed only for updates that are not packed. Asking for them only then would save about a quarter of a large feed.
 - Forged actions reach the witness, where each costs a check until its stream is cut off.
 - A relay's witness is its only source, and gives only its word that it is current.
