@@ -54,7 +54,7 @@ Each process that runs Hollowmere's module spends about a second on compiling it
 | Cranelift's quick register allocator, without optimising | Slower rules, and larger frames than the bound on the native stack was tested with. Not tried |
 | Native rules in the tests' worlds | They would no longer test what a new world runs |
 | A cache for every witness | A bit that flips while one compiles would outlive the restart that should cure it, to save a second |
-| **A private folder that only `dev` and the test suite name** | The first process compiles, and the others load its code |
+| **A private folder that only `dev` and the test suite name** | The first process compiles, and the others load its code. A dev world took 8.6, 8.1 and 8.6 s of processor time to its first tick, and now 3.5, 3.8 and 3.7 s, or 2.7 and 2.5 s where an earlier one has left the code |
 
 `dev` empties its folder at each start, since compiled code is not sandboxed and a world's folder can come from anyone.
 
