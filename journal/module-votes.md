@@ -67,6 +67,9 @@ At first only a tick began it, so tick 1 of a new world and the first tick after
 A tick also waited for that thread however long it took. On a starved machine, a witness that was catching up stood still for 56 s and again for 59 s. Whoever needs a module now compiles it too after 2 s, and a start does so at the usual priority.
 Keeping the machine code would be quicker still, but loading it is unsafe, and a flipped bit in it would outlive restarts.
 
+The service unit had `MemoryDenyWriteExecute`, which forbids all this, and no test applied it. An independent test found that a witness which kept that unit would pledge, vote, and then stop at the module's first tick together with all the others.
+A node now runs a tiny module before it touches its folders, so the fault shows at the first witness of a rolling upgrade.
+
 ## Hostile games on real processes
 
 Four witnesses and the load shared 3 virtual cores of a machine with a load of about 100.

@@ -48,7 +48,8 @@ A hostile 2 MiB was thought to take a minute. In fact one function of 21 kB, wit
 1,500 products that the optimiser keeps alive through 2,000 runs took 3 to 4 s for each 50 kB, with 4 locals.
 
 So loops nest at most 16 deep (Hollowmere has 5), and the sum of each function's length times its runs is at most 2^27 (Hollowmere has 38 million). Of 25 modules that were filled to those limits with one slow function, the slowest took 12.2 s, and Hollowmere takes 0.9 s.
-That is a search and no proof. A world's notice must leave time to compile, and a voter should compile before it votes.
+That was a search and no proof, and an independent one beat it. One `br_table` into 2,200 nested blocks, with 1,000 locals that differ by edge, took 50 s and 3.85 GB at a fifth of that limit: values merge without any instruction.
+So a function's locals times its runs and labels are now at most 2^19 (Hollowmere has 66,000), and 2^21 for all (320,000). That shape took 5 s and 0.87 GB for each million. There may be others. A world's notice must leave time to compile, and a voter should compile before it votes.
 
 ## A tick's fuel
 
@@ -111,4 +112,5 @@ In one profile the module's own code took about twice the time of the native rul
 
 ## What is left
 
-Nobody else has yet tried to make two witnesses differ, and nothing has run on ARM or on a second version of Wasmtime.
+An independent attempt to make two witnesses differ found three ways to halt a world, all now closed: the bound on compiling, [the service unit](module-votes.md#compiling), and a version number of 4 billion, through which each tick searched for a migration for 35 s. Versions now end at 4,096.
+Nothing has run on ARM or on a second version of Wasmtime.

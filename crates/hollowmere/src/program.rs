@@ -26,6 +26,8 @@ pub struct Program {
     pub game: &'static dyn Game,
     /// The game's later versions. New worlds are founded on this, and older ones can vote for it.
     pub module: Option<&'static [u8]>,
+    /// That module's newest version, which it takes a second to ask it for.
+    pub module_version: u32,
     /// What the public port and a dev world serve beside the API, such as the game's page.
     pub page: fn() -> Router,
     /// Company for a dev world.
@@ -70,13 +72,14 @@ impl Program {
     pub const HOLLOWMERE: Self = Self {
         game: &hollowmere_rules::Hollowmere,
         module: Some(hollowmere_rules::MODULE),
+        module_version: hollowmere_rules::VERSION_MODULE,
         page: crate::page::routes,
         bots: Some(crate::dev::bots::spawn),
     };
 
     /// Without a page or bots.
     pub fn new(game: &'static dyn Game) -> Self {
-        Self { game, module: None, page: Router::new, bots: None }
+        Self { game, module: None, module_version: 0, page: Router::new, bots: None }
     }
 
     /// Runs the [`EngineCommand`] on the command line.

@@ -8,6 +8,8 @@ use hollowmere_guest::abi::{Answer, Head, entry};
 use hollowmere_state::fuel;
 
 const FUEL: u64 = 32 * fuel::PER_UNIT;
+/// Each tick looks through the versions since the last migration.
+const VERSION_MAX: u32 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct About {
@@ -23,6 +25,9 @@ impl About {
         let request =
             Request { entry: entry::ABOUT, head: Head::default(), params: "", input: &[] };
         match compiled.call(request, &mut { FUEL }, Self::decode) {
+            Ok(Some(Self { version_newest: version, .. })) if version > VERSION_MAX => {
+                Err(Invalid(format!("its newest version is {version}, and {VERSION_MAX} is the highest")))
+            }
             Ok(about) => about.ok_or(Invalid("its answer to `about` is malformed".into())),
             Err(stop) => Err(Invalid(format!("its call of `about` failed: {stop}"))),
         }

@@ -28,6 +28,8 @@ pub struct Entry {
     needed: Mutex<()>,
     ahead: Mutex<()>,
     has_thread: AtomicBool,
+    /// Why this machine could not compile it ahead.
+    failure: OnceLock<String>,
 }
 
 impl Entry {
@@ -39,6 +41,11 @@ impl Entry {
     /// `None` until it has been compiled, or found invalid.
     pub fn get(&self) -> Option<Result<&Module, Invalid>> {
         Some(self.loaded.get()?.as_ref().map_err(Invalid::clone))
+    }
+
+    /// `None` once it has been compiled, or found invalid.
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.get().filter(|_| self.loaded.get().is_none()).map(String::as_str)
     }
 
     /// Waits for whoever is compiling it. A failure of the machine is not remembered.
@@ -88,7 +95,10 @@ impl Entry {
                         let took_ms = began.elapsed().as_millis() as u64;
                         tracing::info!(module, took_ms, "compiled a module of rules");
                     }
-                    Err(error) => tracing::warn!(module, "a module of rules fails: {error}"),
+                    Err(error) => {
+                        tracing::warn!(module, "a module of rules fails: {error}");
+                        _ = self.failure.set(error.to_string());
+                    }
                 }
             };
             _ = thread::Builder::new().name("compiler".into()).stack_size(8 << 20).spawn(compile);

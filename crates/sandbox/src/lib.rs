@@ -14,6 +14,7 @@ mod costs;
 mod imports;
 mod instance;
 mod library;
+mod probe;
 mod rewrite;
 mod rules;
 mod validate;
@@ -21,6 +22,7 @@ mod validate;
 pub use about::About;
 pub use hollowmere_governance::chunks::MODULE_BYTES_MAX;
 pub use library::Library;
+pub use probe::probe;
 pub use validate::Invalid;
 
 use hollowmere_governance::chunks::ModuleName;

@@ -23,6 +23,9 @@ const LOCALS_MAX: u32 = 1024;
 const LOOP_DEPTH_MAX: usize = 16;
 /// Bounds the time and the memory that compiling takes: see [`Function::complexity`].
 const COMPLEXITY_MAX: u64 = 1 << 27;
+/// Compiling takes up to 900 bytes and 5 µs for each: see [`Function::merges`].
+const MERGES_MAX: u64 = 1 << 19;
+const ALL_MERGES_MAX: u64 = 1 << 21;
 
 /// No threads, vectors, exceptions, changing tables or passive segments: memory and globals are all the state.
 const FEATURES: WasmFeatures = WasmFeatures::WASM1
@@ -136,6 +139,7 @@ impl<'a> Function<'a> {
         let function = Self { ty, declared, local_count, ops: all(body.get_operators_reader()?)? };
         at_most(function.length(), INSTRUCTIONS_MAX, "instructions of a function")?;
         at_most(function.loop_depth(), LOOP_DEPTH_MAX, "nested loops")?;
+        at_most(function.merges(), MERGES_MAX, "merges of a function's locals")?;
         Ok(function)
     }
 
@@ -157,14 +161,26 @@ impl<'a> Function<'a> {
 
     /// In instructions, where each target in a table of branches counts as one more.
     fn length(&self) -> usize {
+        self.ops.len() + self.targets()
+    }
+
+    fn targets(&self) -> usize {
         let targets = |op: &Op| if let Op::BrTable { targets } = op { targets.len() } else { 0 };
-        self.ops.iter().map(|op| 1 + targets(op) as usize).sum()
+        self.ops.iter().map(|op| targets(op) as usize).sum()
+    }
+
+    fn runs(&self) -> usize {
+        self.ops.iter().filter(|op| costs::ends_run(op)).count()
+    }
+
+    /// Each local may have a value of its own on each edge between runs, which costs no instruction.
+    fn merges(&self) -> u64 {
+        u64::from(self.local_count) * (self.runs() + self.targets()) as u64
     }
 
     /// A compiler may keep each instruction's result alive through each run, so its work grows with their product.
     fn complexity(&self) -> u64 {
-        let runs = self.ops.iter().filter(|op| costs::ends_run(op)).count() as u64;
-        runs * self.length() as u64
+        self.runs() as u64 * self.length() as u64
     }
 }
 
@@ -181,6 +197,8 @@ impl Valid<'_> {
         at_most(self.globals.len(), FEW_MAX, "globals")?;
         at_most(self.elements.len(), FEW_MAX, "element segments")?;
         at_most(self.data.len(), FEW_MAX, "data segments")?;
+        let merges = self.functions.iter().map(Function::merges).sum();
+        at_most(merges, ALL_MERGES_MAX, "merges of locals")?;
         let complexity = self.functions.iter().map(Function::complexity).sum();
         at_most(complexity, COMPLEXITY_MAX, "units of complexity")
     }

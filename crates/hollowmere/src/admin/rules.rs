@@ -12,6 +12,8 @@ pub struct Modules {
     pub upload: Option<Upload>,
     /// Why the coming module will not take effect, once this node has found that out.
     pub flaw: Option<String>,
+    /// Why this node could not compile the coming module.
+    pub failure: Option<String>,
     /// The last amendment's module, if it proved invalid at its first tick.
     pub refused: Option<ModuleName>,
 }
@@ -43,6 +45,7 @@ impl Modules {
                 is_founding: shelves.is_uploading_founding_module(),
             }),
             flaw: flaw.map(|flaw| flaw.to_string()),
+            failure: coming.and_then(|it| library.failure_of(it.module()?)).map(String::from),
             refused: shelves.refused,
         }
     }
@@ -65,6 +68,9 @@ impl Modules {
         });
         let refused =
             self.refused.map(|it| format!("{:.16} was invalid, so the old rules stayed", it.hash));
-        [upload, flaw, refused].into_iter().flatten()
+        let failure = self.failure.as_ref().map(|why| {
+            format!("THIS NODE MAY STOP AT THE ADOPTED ONE'S FIRST TICK: {why}; mend that, and restart it")
+        });
+        [upload, flaw, failure, refused].into_iter().flatten()
     }
 }

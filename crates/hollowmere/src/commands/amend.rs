@@ -129,10 +129,11 @@ fn candidate(program: Program, args: &Args) -> anyhow::Result<Option<Candidate>>
     if let Some(path) = &args.module {
         return Candidate::read(path).map(Some);
     }
-    let version = args.rules_version.filter(|&it| it > program.game.version_newest());
-    let Some((wasm, version)) = program.module.zip(version) else { return Ok(None) };
-    let own = Candidate::new(wasm.into())?;
-    Ok((version <= own.module.about().version_newest && args.build.is_none()).then_some(own))
+    let is_own =
+        |version| version > program.game.version_newest() && version <= program.module_version;
+    let own =
+        program.module.filter(|_| args.rules_version.is_some_and(is_own) && args.build.is_none());
+    own.map(|wasm| Candidate::new(wasm.into())).transpose()
 }
 
 fn offer(candidate: &Candidate, config: &config::Config) -> anyhow::Result<()> {

@@ -63,3 +63,21 @@ async fn a_world_that_is_founded_under_the_service_unit_starts_without_a_vouch()
     operators.iter_mut().for_each(|operator| operator.start(&service));
     join_all(operators.iter().map(signs_on)).await;
 }
+
+/// The unit of 6df7ebea had that setting. All who kept it would stop together, at a module's first tick.
+#[tokio::test]
+async fn a_witness_that_may_not_make_machine_code_refuses_to_start_and_leaves_its_folders() {
+    assert!(!UNIT.contains("\nMemoryDenyWriteExecute"));
+    let assemble = step("assemble").replace("--out", "--rules-version 1 --out");
+    let (_home, [ada, ..]) = crate::founded_with(&assemble).await;
+    // PR_SET_MDWE, as systemd sets it.
+    let deny = "python3 -c 'import ctypes, os, sys
+assert ctypes.CDLL(None).prctl(65, 1, 0, 0, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])'";
+    if ada.attempt(&format!("{deny} true")).await.is_err() {
+        return eprintln!("skipped: this needs Linux 6.3");
+    }
+    let start = format!("{deny} hollowmere witness --until-stdin-closes");
+    ada.is_refused(&start, "take `MemoryDenyWriteExecute` out of its service unit").await;
+    assert!(!ada.folder.join("data/state/label").exists());
+}

@@ -54,8 +54,13 @@ fn a_module_at_each_limit_loads_and_one_beyond_it_is_refused() {
     let nested = |count| "loop ".repeat(count) + &"end ".repeat(count);
     // Each `if` ends two runs with three instructions.
     let branchy = format!("(func {})", "(if (i32.const 1) (then))".repeat(1000));
+    // Three runs, beside the table's labels.
+    let merging = |labels| {
+        let (locals, labels) = ("i32 ".repeat(1024), "0 ".repeat(labels));
+        format!("(func (local {locals}) (block (br_table 0 {labels} (i32.const 0))))")
+    };
     type Items<'a> = &'a dyn Fn(usize) -> String;
-    let cases: [(Items, usize, &str); 9] = [
+    let cases: [(Items, usize, &str); 11] = [
         (&|n| "(func)".repeat(n - 2), 4096, "functions"),
         (&|n| "(global i32 (i32.const 0))".repeat(n - 1), 64, "globals"),
         (&|n| format!("(table {n} funcref)"), 4096, "slots"),
@@ -68,6 +73,8 @@ fn a_module_at_each_limit_loads_and_one_beyond_it_is_refused() {
             "instructions",
         ),
         (&|n| format!("(func {})", nested(n)), 16, "nested loops"),
+        (&|n| merging(n - 3), (1 << 19) / 1024, "merges of a function's locals"),
+        (&|n| merging(61).repeat(n), (1 << 21) / (64 * 1024) - 1, "merges of locals"),
         (&|n| branchy.repeat(n), (1 << 27) / (2001 * 3001), "complexity"),
     ];
     for (items, limit, reason) in cases {
@@ -91,13 +98,16 @@ fn a_module_must_have_the_interface_and_say_what_it_is() {
     };
     let (memory, inbox, run) =
         ("(memory 1)", "i32 (i32.const 65024)", "(param i32) (result i32) i32.const 0");
-    let about = |version: u8, bytes: &[u8]| {
-        let answer = [16, bytes.len() as u32, version.into(), 0].map(u32::to_le_bytes).concat();
+    let about = |version: u32, bytes: &[u8]| {
+        let answer = [16, bytes.len() as u32, version, 0].map(u32::to_le_bytes).concat();
         String::from_iter([&answer, bytes].concat().iter().map(|byte| format!("\\{byte:02x}")))
     };
     let good = &about(9, b"\x02go\x02\0\0\0\x07\0\0\0");
     let loaded = Module::load(&module(memory, inbox, good, run)).unwrap();
     assert_eq!((&loaded.about().name[..], &loaded.about().migrations[..]), ("go", &[2, 7][..]));
+
+    Module::load(&module(memory, inbox, &about(4096, b"\x02go"), run)).unwrap();
+    assert_refused(&module(memory, inbox, &about(4097, b"\x02go"), run), "4096 is the highest");
 
     assert_refused(b"\0asm", "end-of-file");
     assert_refused(&module("", inbox, "", run), "no memory");
