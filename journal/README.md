@@ -118,6 +118,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [spreading](spreading.md) | How are players spread, with no gain for a cheat? |
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [one-controller](one-controller.md) | How much may a tick hold, if players are to get it in time? |
+| [busy-cores](busy-cores.md) | How does a witness see its limit before anything is late, and why did honest doors look shut? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [capacity](capacity.md) | What kept four cores from three times the peak? |
@@ -154,6 +155,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [counting](counting.md) | How does the counting of votes change while old histories still replay? |
 | [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
 | [relay feed](relay-feed.md) | How does a machine without the state serve a witness's players? |
+| [relay trials](relay-trials.md) | How does the lab judge relays, and what do they bear? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
 | [bugs in rules](bugs-in-rules.md) | How is one call undone, and how do timers and migrations run? |
 | [named entities](named-entities.md) | How does a stream follow what is far away? |
@@ -540,3 +542,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
+| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | open |
