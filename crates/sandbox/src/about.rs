@@ -26,7 +26,9 @@ impl About {
             Request { entry: entry::ABOUT, head: Head::default(), params: "", input: &[] };
         match compiled.call(request, &mut { FUEL }, Self::decode) {
             Ok(Some(Self { version_newest: version, .. })) if version > VERSION_MAX => {
-                Err(Invalid(format!("its newest version is {version}, and {VERSION_MAX} is the highest")))
+                Err(Invalid(format!(
+                    "its newest version is {version}, and {VERSION_MAX} is the highest"
+                )))
             }
             Ok(about) => about.ok_or(Invalid("its answer to `about` is malformed".into())),
             Err(stop) => Err(Invalid(format!("its call of `about` failed: {stop}"))),
