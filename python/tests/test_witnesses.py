@@ -130,7 +130,8 @@ async def test_what_the_stream_proved_can_be_looked_up_and_so_can_a_rejection(de
         fate = await client.act(HARMLESS)
         assert (fate.kind, fate.outcome) == ("applied", NO_SUCH_KEY)
         assert await world.fate(fate.action) == fate
-        assert await world.header(client.tick.number) == client.tick.header
+        seen = client.tick
+        assert await world.header(seen.number) == seen.header
         assert [it.outcome for it in await world.receipts(fate.tick, client.citizen)] == [NO_SUCH_KEY]
         entity, _ = read_record(await world.record(client.citizen, since=fate.tick))
         assert entity and entity.area and client.key and await world.page(0, 0)
