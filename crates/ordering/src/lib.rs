@@ -16,6 +16,7 @@ mod exploring;
 mod fitness;
 mod generations;
 pub mod lanes;
+mod lateness;
 mod mark;
 pub mod message;
 mod orderer;

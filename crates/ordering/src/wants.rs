@@ -6,9 +6,13 @@
 //! different batch. A peer answers in order until its budget is spent. So a few small batches come
 //! from every honest holder at once, and of a large backlog each sends a different part.
 //!
+//! A witness whose batches all come [late](Lateness) waits for them that much longer.
+//!
 //! Whoever needs something says so again and again while it does. A want that nobody repeats lapses.
 
-use crate::{engine::View, lanes::Head, message::Wanted, witness_set::WitnessSet};
+use crate::{
+    engine::View, lanes::Head, lateness::Lateness, message::Wanted, witness_set::WitnessSet,
+};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
 use rand::{
@@ -51,6 +55,8 @@ pub struct Want {
     ask_at: Instant,
     lapse_at: Instant,
     is_asked: bool,
+    /// From then on, the batch's owner may be answering a request for it.
+    answered_at: Instant,
     /// Whether the batch's ancestors have wants of their own.
     is_split: bool,
 }
@@ -73,6 +79,7 @@ pub struct Wants {
     is_hurried: bool,
     /// When each peer last sent a batch that was needed.
     helped_at: BTreeMap<WitnessId, Instant>,
+    lateness: Lateness,
 }
 
 /// A batch's lane and height are part of its name. With the digest alone, a cheat could announce a
@@ -86,7 +93,14 @@ pub enum Name {
 impl Wants {
     pub fn new(lane_count: usize) -> Self {
         let (wants, sweep_at, is_hurried, helped_at) = Default::default();
-        Self { lane_count, wants, sweep_at, is_hurried, helped_at }
+        Self {
+            lane_count,
+            wants,
+            sweep_at,
+            is_hurried,
+            helped_at,
+            lateness: Lateness::new(lane_count),
+        }
     }
 
     pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Instant) {
@@ -105,7 +119,9 @@ impl Wants {
             Wanted::Cut(digest) => Name::Cut(digest),
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
-        let ask_at = now + GRACE;
+        let is_batch = matches!(wanted, Wanted::Batches { .. });
+        let patience = if is_batch { self.lateness.patience(now) } else { Duration::ZERO };
+        let ask_at = now + GRACE + patience;
         // While sweeps go on, a single try would only take budget from the more urgent batches.
         let is_asked = holder.is_none() && now < self.sweep_at;
         let new = Want {
@@ -119,6 +135,7 @@ impl Wants {
             ask_at,
             lapse_at: now,
             is_asked,
+            answered_at: Instant::MAX,
             is_split: false,
         };
         let want = self.wants.entry(name).or_insert(new);
@@ -157,7 +174,12 @@ impl Wants {
 
     /// The peer has sent this. Returns the want for it, if there was one.
     pub fn take(&mut self, name: Name, from: WitnessId, now: Instant) -> Option<Want> {
-        let want = self.wants.remove(&name)?;
+        let want = self.wants.remove(&name);
+        if let Name::Batch(lane, head) = name {
+            let since = want.filter(|want| now < want.answered_at).map(|want| want.since);
+            self.lateness.handle_batch((lane, head), from, since, now);
+        }
+        let want = want?;
         if want.is_needed_batch() {
             self.helped_at.insert(from, now);
         }
@@ -202,11 +224,12 @@ impl Wants {
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
         self.wants.retain(|_, want| now < want.lapse_at);
         let is_hurried = now >= self.sweep_at && std::mem::take(&mut self.is_hurried);
-        let mut asks = BTreeMap::<_, Vec<_>>::new();
+        let (mut asks, patience) = (BTreeMap::<_, Vec<_>>::new(), self.lateness.patience(now));
         let (mut swept, mut lacking_lanes) = (Vec::new(), WitnessSet::default());
         for want in self.wants.values_mut() {
             let is_due = now >= want.ask_at && (!want.awaits_sweep() || now >= self.sweep_at);
             let mut peers = BTreeSet::from_iter(want.holder);
+            let is_hurried = is_hurried && now >= want.since + patience;
             if is_hurried && want.is_needed_batch() || is_due && want.awaits_sweep() {
                 peers.extend(likely_holders(&want.wanted));
                 swept.push((want.since, want.wanted, WitnessSet::from_iter(peers)));
@@ -232,7 +255,8 @@ impl Wants {
                 continue;
             }
             want.is_asked = true;
-            want.ask_at = now + retry;
+            let is_batch = matches!(want.wanted, Wanted::Batches { .. });
+            want.ask_at = now + retry + if is_batch { patience } else { Duration::ZERO };
         }
         if !swept.is_empty() {
             self.sweep_at = now + retry;
@@ -241,6 +265,16 @@ impl Wants {
                 |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
             let is_behind = lacking_lanes.count() > self.lane_count / 2;
             Self::sweep(swept, is_behind, is_helper, rng, &mut asks);
+        }
+        for (&peer, wanted) in &asks {
+            for wanted in wanted {
+                if let Wanted::Batches { lane, head, .. } = *wanted
+                    && let Some(want) = self.wants.get_mut(&Name::Batch(lane, head))
+                    && lane == peer
+                {
+                    want.answered_at = want.answered_at.min(now + retry / 2);
+                }
+            }
         }
         asks
     }
@@ -352,6 +386,42 @@ mod tests {
         // Each peer is asked for at most so many of the 50.
         assert!(asked_counts[0] >= SWEEP_WANTS_MAX, "{asked_counts:?}");
         assert_eq!(asked_counts[1], BEHIND_COPIES);
+    }
+
+    /// Each of 16 lanes has a batch claimed every 200 ms. The first `late_count` owners' own copies come 250 ms after that,
+    /// and a copy that was asked for after 200. Returns the requests of the last two of four seconds, by lane.
+    fn requests(late_count: WitnessId) -> [usize; 16] {
+        let (mut wants, rng) = (Wants::new(16), &mut StdRng::seed_from_u64(1));
+        let (mut counts, mut coming) = ([0; 16], Vec::new());
+        for ms in 0..4_000 {
+            let now = Instant::from_ms(ms);
+            let head = Head { height: 1 + ms / 200, ..Head::default() };
+            for lane in (0..late_count).filter(|_| ms % 200 == 0) {
+                wants.want_ahead(lane, head, now);
+                coming.push((ms + 250, lane, head, lane));
+            }
+            for (_, lane, head, from) in coming.extract_if(.., |it| it.0 == ms) {
+                wants.take(Name::Batch(lane, head), from, now);
+            }
+            for (peer, asked) in wants.poll(now, RETRY, rng, |_| (0..16).collect()) {
+                for wanted in asked {
+                    let Wanted::Batches { lane, head, .. } = wanted else { panic!() };
+                    counts[usize::from(lane)] += usize::from(ms >= 2_000);
+                    coming.push((ms + 200, lane, head, peer));
+                }
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn a_witness_to_which_most_owners_deliver_late_asks_for_no_copies() {
+        assert_eq!(requests(15), [0; 16]);
+    }
+
+    #[test]
+    fn half_of_the_owners_cannot_teach_a_witness_to_wait_for_them() {
+        assert_eq!(requests(8)[..8], [10; 8]);
     }
 
     #[test]
