@@ -14,6 +14,7 @@ mod costs;
 mod imports;
 mod instance;
 mod library;
+mod probe;
 mod rewrite;
 mod rules;
 mod shared;
@@ -23,6 +24,7 @@ pub use about::About;
 pub use hollowmere_governance::chunks::MODULE_BYTES_MAX;
 pub use library::Library;
 pub use shared::{share_code_in, shared_code};
+pub use probe::probe;
 pub use validate::Invalid;
 
 use hollowmere_governance::chunks::ModuleName;
