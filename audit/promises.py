@@ -7,8 +7,8 @@ from struct import pack, unpack
 import game
 import market
 import signatures
-from protocol import (FINAL_REFUSALS, FIRST_NOMINATOR, FIRST_VOTER, HANDOVER, HANDOVER_TICKS, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS, Goodbye, H,
-                      Invalid, Refusal, SeatChange, Status, Update, boundary, card_bytes, decode, first_header, read_reply, scene_entries, sized, world_id)
+from protocol import (FINAL_REFUSALS, FIRST_NOMINATOR, FIRST_PLEDGER, FIRST_VOTER, HANDOVER, HANDOVER_TICKS, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS,
+                      Goodbye, H, Invalid, Refusal, SeatChange, Status, Update, boundary, card_bytes, decode, first_header, read_reply, scene_entries, sized, world_id)
 
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
@@ -116,9 +116,18 @@ def commands_behind(e, action, tick):
     def fits(vote):
         key = bytes.fromhex(e.founding["witnesses"][vote["node"]]["ed25519"])
         verb = pack("<BIQI", 0xff, vote["version"], vote["first_tick"], vote["cap"])
-        return (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, verb) and vote["at"] < e.first_seen[tick]
+        build = b"\0" + action.verb[-8:].ljust(8) if vote["version"] else b""
+        return (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, verb + build) and vote["at"] < e.first_seen[tick]
     commands = [vote for vote in e.events["vote"] if fits(vote)] if action.citizen >= FIRST_VOTER else seat_commands_behind(e, action, tick)
     return commands if action.is_signed(world_id(e.founding)) else []
+
+
+def is_pledge_to_an_upgrade(e, action):
+    """By docs/upgrades.md, each founder's witness signs these by itself, for the upgrades that its world was founded without."""
+    seat, founders = action.citizen - FIRST_PLEDGER, e.founding["witnesses"]
+    verbs = (b"\xffHMSHARE1" + pack("<BQII", 1, 0xc02ec6 + upgrade << 40, 0, 0) for upgrade in range(2, 256))
+    return (seat in range(len(founders)) and action.key.hex() == founders[seat]["ed25519"] and action.verb in verbs
+            and action.is_signed(world_id(e.founding)))
 
 
 def cards(e):
@@ -165,7 +174,7 @@ def at_most_once(e):
         applied = {receipt.action for its in receipts.values() for receipt in its}
         for action in inputs:
             name, commands = f"action {action.id().hex()} in tick {tick}", commands_behind(e, action, tick) if action.citizen >= FIRST_NOMINATOR else []
-            yield action in e.signed and not e.signed[action]["forged"] or commands, f"nobody signed {name}"
+            yield action in e.signed and not e.signed[action]["forged"] or commands or is_pledge_to_an_upgrade(e, action), f"nobody signed {name}"
             if action.id() in applied:
                 yield tick in action.life() and action.number() not in numbers, f"{name} applied outside its life, or under a used number"
                 owner = owners.setdefault(action.citizen, action.key) if action.citizen < FIRST_NOMINATOR else seats_key(e, changes, action.citizen, tick)
@@ -572,8 +581,8 @@ def amendments(e):
         records[tick], caps[tick] = records[tick - 1], cap
         if not (counted := {receipt.action for citizen, its in receipts.items() if citizen >= FIRST_VOTER for receipt in its}):
             continue
-        votes |= {action.citizen: unpack("<xIQI", action.verb) for action in inputs if action.id() in counted}
-        (new_version, first_tick, new_cap), count = Counter(votes.values()).most_common(1)[0]
+        votes |= {action.citizen: (*unpack("<xIQI", action.verb[:17]), action.verb[17:]) for action in inputs if action.id() in counted}
+        (new_version, first_tick, new_cap, _), count = Counter(votes.values()).most_common(1)[0]
         if count < e.founding["quorum"]:
             continue
         is_change = (new_version or new_cap) and (not new_version or new_version > version) and (not new_cap or founded // 4 <= new_cap <= 8 * founded)

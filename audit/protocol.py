@@ -14,6 +14,7 @@ IDS_MAX = 2**24 - 1024
 LAST_ID, FULL_PAGE = 2**24 - 1, 50
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
+FIRST_PLEDGER = 2**24 - 1024  # docs/fragment-format.md
 FIRST_NOMINATOR, HANDOVER = 2**24 - 514, 2**24 - 258  # the entities of docs/succession.md
 HANDOVER_TICKS = 200
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "

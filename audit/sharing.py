@@ -17,9 +17,8 @@ from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
 from packs import shared_ticks
-from protocol import EntityProof, Reader, decode
+from protocol import FIRST_PLEDGER, EntityProof, Reader, decode
 
-FIRST_PLEDGER = 2**24 - 1024
 
 
 def given_up_before(archive: Path) -> int:
