@@ -23,8 +23,8 @@ mod validate;
 pub use about::About;
 pub use hollowmere_governance::chunks::MODULE_BYTES_MAX;
 pub use library::Library;
-pub use shared::{share_code_in, shared_code};
 pub use probe::probe;
+pub use shared::{share_code_in, shared_code};
 pub use validate::Invalid;
 
 use hollowmere_governance::chunks::ModuleName;
