@@ -52,10 +52,11 @@ fn where_all_are_about_as_far_nobody_moves_and_the_search_ends() {
 
 #[test]
 fn a_witness_that_guesses_at_pings_or_is_near_without_new_ticks_draws_nobody() {
-    for (mood, pong_ms) in [(Mood::Guessing, 300), (Mood::Stale(1), 0), (Mood::CatchingUp, 0)] {
-        let mut town = town_at(&[pong_ms, 150, 150, 150], 8);
+    for (mood, pong_ms) in [(Mood::Guessing, 400), (Mood::Stale(1), 0), (Mood::CatchingUp, 0)] {
+        let mut town = town_at(&[pong_ms, 250, 250, 250], 8);
         town.moods[0] = mood;
         town.run(15_000);
+        assert!(town.connects >= 8 + 6, "nobody looked for a nearer witness");
         for (citizen, person) in town.people.iter().enumerate().filter(|it| it.0 % 4 != 0) {
             assert_eq!(
                 (person.client.gateway(), &person.troubles[..]),
