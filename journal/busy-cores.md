@@ -1,6 +1,6 @@
 # Busy cores: seeing a limit before anything is late
 
-**Decision.** The brake has three separate limits: execution, the round, and the share of the time for which the cores are busy. The times are no longer added, and the delay of ordering no longer counts.
+**Decision.** The brake has four separate limits: execution, the round, the share of the time for which the cores are busy, and how late ticks are saved. The times are no longer added.
 Each of a network's first streams has its own share of a full door, and a client stays at a second door that delivers and refuses.
 **Reason.** [The first controller](one-controller.md) was three times too high on one core, and far too low on real machines that were two thirds idle. Most connections in an overload came from players for whom honest doors really were shut.
 No format changed.
@@ -39,6 +39,14 @@ Two more faults showed only on larger runs, of 0f094403:
 - **`box-cheats`,** with 64 witnesses on 32 cores, certified only 1,470 to 1,730 of 2,000 actions a second. We infer that the cores were full and the ticks late whatever the work, so that the cap fell without end.
   The cores now refuse the present load only if four times its execution, and its delivery, take over a tick.
 
+## Ticks that are late for other reasons
+
+Dropping the stage of ordering was a wrong guess. At 2b0eb7c5, `full-record` on 64 machines kept a cap of 180,000 to 208,000 while ticks took 0.8 to 2.4 s: nine were late, and 7% of the actions in time. Before, no tick was late and 27% were in time.
+The cores were only 60% busy. The queue was in the links and in the slowest machines of the quorum, which no local time shows. While the cap was about 135,000, the world served 105,000 to 119,000 actions a second in time.
+
+So ticks that are saved 240 ms late take the cap to 85% of their work, and it grows back by 2.5% a tick. A leader can cause that too, so the limit stops at the work that executes in a quarter of a tick.
+That reopens a way to lower the cap: in the model, from 40,960 to 12,288 beside a load of 20,000. Nor is the soonest time forgotten while this limit binds, so ticks that are later for good hold it until the load falls.
+
 ## Why honest doors looked shut
 
 In the first of those runs, 939 of about 1,000 connections were for a shut door, and the same players moved again and again.
@@ -61,7 +69,12 @@ A stream's bytes beyond four usual updates no longer count, so a few watchers of
 
 ## Results
 
-Of the first 200 random rushes, 13 failed before the trailing streams counted twice. Ten had links of 2 Mbit/s and players who were behind for up to 15 s after the rush, and one had a late tick beside three deaths.
+[The benchmarks](../bench/README.md#where-we-stand) have all runs of 2b0eb7c5, which lacks the fourth limit. Goodput no longer collapses, and no tick was late in 45 trials, where the old rules had late ticks in 19 of 24.
+
+**`box-overload-link` fell** to 1,892 to 2,027, from 2,501 to 2,918 in [earlier runs](uplink.md#what-it-gains-and-costs). This is not traced. It had 3 cores here, and with 4 cores and 1,900 players that load gave 2,207 to 2,249.
+Suspects are the 95% that now include a round's fixed part, the trailing streams that count twice, and the cores' limit. `box-overload-cores` misses its goodput too: on that machine the core certified only 2,200 to 2,900 a second.
+
+Of the first 200 random rushes, 13 failed before the trailing streams counted twice. Ten had links of 2 Mbit/s and players who were behind for up to 15 s after the rush, and one had a late tick beside three deaths. They were not run again.
 
 ## Not done
 
