@@ -83,6 +83,8 @@ No run had the default cap, which is meant for 4 cores to a witness. [wasm.md](w
 
 ## What remains
 
+- The test of the grown world timed out twice in its last replay, with 16 witnesses on 3 busy cores, and passed unchanged in 54 s and in CI. The first time, those cores were shown to be starved. The second was not explained.
+- The users' audit knows no chunks, and has not been run on a world that is founded on a module.
 - Rules are lent for the life of the process, so a node frees no module. Each takes a quorum's vote.
 - A module's `check` of the world's parameters is asked by `amend`, and not at its first tick.
 - Nobody can fetch a proposed module from the world before a quorum has voted for it.
