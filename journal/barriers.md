@@ -43,6 +43,26 @@ Staying awake mended one bad run of three. The busy host that it is meant for ca
 | A long record's checksum is computed [before its certificate comes](record-load.md#what-is-next), all but the first KiB | 17 MB are no longer hashed while players wait. Not timed alone |
 | [Freed memory is kept for six hours](memory.md#huge-pages) | 3 to 7% of the state's processor time after five rounds of giving back, and it would have grown |
 
+## Whole witnesses
+
+26af8fee, which has all other changes of its time too, in turn with 6df7ebea on 32 virtual EPYC cores without IFMA. `box-deep` had 2 GB of state, and phases of 14 and 20 s.
+"Stolen" is how long the virtual cores waited for the host's in the whole command. Only the second pair is fair, and **it misses both limits:** 1.10 of the processor time against 0.7, and 1,249 ms against 1,220.
+
+| `box-deep` | 6df7ebea | 26af8fee |
+| --- | --- | --- |
+| Busiest witness, cores | 1.93; 1.46; 1.36 | 1.79; 1.60; 2.19 |
+| All four | 6.67; 5.34; 5.24 | 6.13; 5.61; 7.42 |
+| Wait p99, ms | 1,367; 1,259; never | 1,272; 1,249; never |
+| Tick p99, ms | 527; 475; 1,547 | 484; 484; 1,089 |
+| Certified a second | 30,000; 30,000; 19,352 | 30,000; 30,000; 28,806 |
+| Stolen, s | 91; 1; 824 | 13; 2; 493 |
+
+Signatures alone take about a third of 6df7ebea's time there. In a smaller world with IFMA the gateway had 34%, signatures 27% and execution 19%.
+
+**The peak on 2 cores,** among phantoms, with 2 GB of state and 24 measured seconds: 30,000 actions a second on 1.06 cores, a wait p99 of 1,076 ms, and 73 ms for a tick's execution. That is one run.
+**`box-record`** with 4 GB ran in the command that lost 493 s. It applied 187,600 a second, but over 1% of its own players' actions were not certified, and one tick was late, which fails the trial. It kept the other promises, and was not repeated.
+In both, the real witness held each proposal after 2 ms, so it was leading, which a phantom should do. That gives its execution and its own lane 100 ms more. Why it led is not known.
+
 ## The roofline, on real machines
 
 Shares of a witness's processor time in `full-record` and `share-steps` with IFMA, before these changes. The floors are [those of one witness](record-load.md#the-roofline).
