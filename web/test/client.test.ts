@@ -930,21 +930,22 @@ test("a witness that guesses at a ping, or is near and has no new ticks, draws n
   script.witnesses[2]!.stuckAt = START;
   const owns = await playAt([200, 300, 5, 100]);
   await pass(20);
-  expect([owns, script.connects]).toEqual([[3], 4]);
+  // The own, three probes, and the nearest true one again.
+  expect([owns, script.connects]).toEqual([[3], 5]);
 });
 
 test("a client fails over to the next nearest, and the near witness that it left does not win it back", async () => {
   const owns = await playAt([250, 240, 150, 70]);
   await pass(15);
-  expect(owns).toEqual([2, 3]);
+  expect(owns).toEqual([3]);
   script.witnesses[3]!.is = "censoring";
   const action = act();
   await pass(40);
-  expect(owns).toEqual([2, 3, 2]);
+  expect(owns).toEqual([3, 2]);
   expect(action.fate?.type).toBe("applied");
 });
 
-test("a search ends after 16 probes, and each departure allows a new one after twice the rest", async () => {
+test("a search ends after 8 probes, and each departure allows a new one after twice the rest", async () => {
   await play();
   const choice = new Choice([...Array(64).keys()]);
   for (const restTicks of [8, 16, 32]) {
@@ -953,7 +954,7 @@ test("a search ends after 16 probes, and each departure allows a new one after t
     for (let url; (url = choice.worthProbing(own, 200)); probes++) choice.handleProbe(url);
     choice.handleDeparture(own);
     while (!choice.handleTimelyTick()) ticks++;
-    expect([probes, ticks]).toEqual([16, restTicks]);
+    expect([probes, ticks]).toEqual([8, restTicks]);
   }
 });
 
