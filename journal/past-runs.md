@@ -127,3 +127,14 @@ An earlier measurement of what the fixes since d66bea8a cost, on the whole `box-
 | --- | --- | --- | --- |
 | d66bea8a | 1,262, 1,272, 1,282 | 490, 480, 488 | 2,029, 1,848, 1,889 |
 | dcf0ed33 | 1,268, 1,308, 1,309 | 482, 502, 498 | 1,810, 1,921, 1,961 |
+
+## 772ccc7c against d66bea8a
+
+**What the fixes since d66bea8a cost.** The whole `box-deep` ran three times for each commit, in turn, on one machine of 32 cores. No tick was late. By the medians, the wait grew by 5% and the processor time by 9%. The two slower runs of 772ccc7c waited 197 and 819 s for their host's cores, and the others at most 37 s, so part of that may be noise.
+
+| Commit | Wait | Tick | Processor time, s |
+| --- | --- | --- | --- |
+| d66bea8a | 1,284, 1,272, 1,266 | 491, 482, 481 | 2,169, 1,835, 1,831 |
+| 772ccc7c | 1,336, 1,287, **1,864** | 508, 488, **868** | 1,995, 1,943, 1,996 |
+
+At 83a8c63, `box-deep` waited 1,286, 1,303 and 1,283 ms, with 0.58 of 93ed34e's processor time.
