@@ -88,6 +88,8 @@ fn engine() -> wasmtime::Result<Engine> {
     let mut config = Config::new();
     config.cranelift_nan_canonicalization(true).max_wasm_stack(NATIVE_STACK_BYTES);
     config.wasm_backtrace_max_frames(None).memory_may_move(false).table_lazy_init(false);
+    // A shared first memory is a file, which a limit on files would refuse. Instances are few and kept anyway.
+    config.memory_init_cow(false);
     // No call is asynchronous, but Wasmtime compares the two sizes anyway.
     Engine::new(config.async_stack_size(THREAD_STACK_BYTES))
 }
