@@ -140,6 +140,7 @@ From 32 to 40 s the world served 88,000 to 119,000 a second in time, until the c
 
 The typical tick is back at 556 ms, and the last ones are again those whose hosts took 1.6 to 2.9 cores. The mean witness used 2.72. After the first seconds the cap was at its floor of 52,000 units, and needed until 60 s to reach 119,000.
 Over the run, 23 witnesses fell behind at some time. Three of the four that were killed signed again after 15 to 22 s, and one never did.
+That limit was mended twice afterwards, and not run at full size again. It no longer counts a machine's own long execution, nor ticks that catch up after a pause: a pause of 2 s had cut the cap by over a quarter for 10 s, which one seed of 300 showed.
 
 ## On 16 machines
 
