@@ -19,7 +19,7 @@
 //! successor, and of a witness that it chose only for being near, until that has delivered an action which it alone had.
 //! Such a witness gets no slack for delivering nothing, and may not say `busy`.
 
-use super::{
+use super::{knob, why, 
     ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER,
     busy::Busy,
     patience::{Blame, Patience},
@@ -88,6 +88,7 @@ pub struct Sender {
     is_shedding: bool,
     patience: Patience,
     pub busy: Busy,
+    pub last_why: String,
 }
 
 struct Waiting {
@@ -139,6 +140,7 @@ impl Sender {
             is_shedding: false,
             patience: Patience::new(),
             busy: Busy::new(tick_ms),
+ last_why: String::new(),
         }
     }
 
@@ -228,11 +230,11 @@ impl Sender {
     /// Tells the held actions that may be sent now from those that must wait for room.
     fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
         // The backlog of a stall is no overload: it is gone once it has been sent.
-        let has_room = self.is_clearing(now) || self.busy.has_room(now);
-        let newest = self.newest;
+        let has_room = self.is_clearing(now) && !self.busy.is_full(now) || self.busy.has_room(now);
+        let (newest, is_rationed) = (self.newest, self.busy.is_rationed(now) && (knob(5) == 0 || self.busy.has_delivered()));
         move |it| {
             it.is_held(now)
-                && (has_room || it.is_urgent || it.action == newest || now < it.fresh_until)
+                && (has_room || it.is_urgent || it.action == newest && (!is_rationed || now >= it.last_call_at) || now < it.fresh_until)
         }
     }
 
@@ -256,16 +258,16 @@ impl Sender {
     }
 
     /// The own witness is another now, and has seen none of the actions. `is_nearer` if that was the only reason.
-    pub fn handle_move(&mut self, is_nearer: bool) {
+    pub fn handle_move(&mut self, is_nearer: bool, now: Ms) {
         // The refusals may have been that one witness's alone.
         self.rate = (2 * self.rate).min(RATE_MAX);
         self.credit = self.credit.max(self.rate).max(COPY);
         self.is_paused = false;
         self.is_wary =
-            (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS) && self.wary_left > 0;
+            (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS) && self.wary_left > 0 && !self.busy.is_full(now);
         self.wary_left -= i64::from(self.is_wary);
         self.patience.handle_move();
-        self.busy.handle_move();
+        self.busy.handle_move(now);
         self.waiting.iter_mut().for_each(Waiting::take_back);
     }
 
@@ -311,7 +313,7 @@ impl Sender {
             if !waiting.is_shared && misses == 0 {
                 self.wary_left = WARY_MAX;
             }
-            if self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO)) {
+            if (knob(6) == 0 || waiting.sent_at.is_some()) && self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO)) {
                 // What those doors kept out is old by now, and its last call must not wait for a lull.
                 self.refused_at = LONG_AGO;
             }
@@ -384,7 +386,9 @@ impl Sender {
         let blame = blame.max(fails_again.then_some(Blame::Swallowing))?;
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
+        why(format!("miss {blame:?} failing={is_failing} refused={} barren={} full={}", self.is_refused(now), self.barren_ticks >= LULL_TICKS, self.busy.is_full(now)));
         match blame {
+            _ if self.busy.is_full(now) && knob(0) > 1 => Some(Blame::Slow),
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),
