@@ -338,6 +338,60 @@ fn doors_whose_shares_are_rarer_than_any_patience_cost_each_player_one_move() {
     town.finish();
 }
 
+/// Sixteen such doors, whose 48 players have each left one and so know that the world is full.
+fn full_town(mood: Mood) -> Town {
+    let mut town = Town::new(16, 48, 1);
+    town.run(9500);
+    town.moods.fill(mood);
+    town.run(15_000);
+    town.connects = 0;
+    town
+}
+
+#[test]
+fn in_a_full_world_the_shares_go_to_fresh_actions() {
+    let mut town = full_town(Mood::Thin(3_000));
+    town.people.iter_mut().for_each(|person| person.waits.clear());
+    town.run(30_000);
+    let waits = Vec::from_iter(town.people.iter().flat_map(|person| &person.waits));
+    let fresh = waits.iter().filter(|&&&wait| wait <= 1200).count();
+    assert!(waits.len() > 48 * 7 && fresh * 10 > waits.len() * 9, "{fresh} of {}", waits.len());
+}
+
+#[test]
+fn in_a_full_world_neither_late_actions_nor_a_stall_set_players_moving_again() {
+    let mut town = full_town(Mood::Thin(9_000));
+    town.halted_until = town.now + 2500;
+    town.run(3000);
+    town.moods.fill(Mood::ThinAndTardy(9_000, 1500));
+    town.run(20_000);
+    let moves: usize = town.people.iter().map(|person| person.troubles.len()).sum();
+    assert!(moves <= 48 * 2, "{moves} moves");
+}
+
+#[test]
+fn a_full_world_keeps_nobody_at_a_door_that_only_says_busy() {
+    let mut town = full_town(Mood::Thin(6_000));
+    let before = Vec::from_iter(town.people.iter().map(|person| person.troubles.len()));
+    town.moods.fill(Mood::Busy);
+    town.run(23_000);
+    assert!(town.people.iter().zip(before).all(|(person, count)| person.troubles.len() > count));
+}
+
+#[test]
+fn a_door_that_says_busy_at_random_lets_hardly_an_action_expire() {
+    for act_every_ms in [600, 1330] {
+        let mut town = Town::new(4, 40, 1);
+        town.run(3500);
+        (town.moods[0], town.act_every_ms) = (Mood::Fickle, act_every_ms);
+        town.run(30_000);
+        let sent = town.finish().len() / 4;
+        let expired: usize = town.people.iter().map(|person| person.rejections.len()).sum();
+        println!("every {act_every_ms} ms: {expired} of {sent} expired");
+        assert!(expired * 50 < sent, "every {act_every_ms} ms: {expired} of {sent}");
+    }
+}
+
 #[test]
 fn a_cheat_that_rations_its_players_keeps_none_for_a_minute() {
     let mut town = Town::new(4, 40, 1);

@@ -26,7 +26,8 @@ class Policy:
         match event.type:
             case "act":
                 if self._sender.add(event, links.own is not None and event.first_tick <= links.newest + 1, now):
-                    links.submit(event.action)
+                    for action in (event.action, *self._sender.take_pillions(links.newest, now)):
+                        links.submit(action)
             case "settled":
                 self._sender.settle(event.action, event.is_expired, now)
             case "add":
@@ -78,7 +79,7 @@ class Policy:
         links.steer(now)
         has_joined, links.has_joined = links.has_joined, False
         if has_joined:
-            sender.handle_move(links.left_for == "far")
+            sender.handle_move(links.left_for == "far", now)
         if (has_joined or is_news) and links.own and not links.is_moving(now):
             for action in sender.release(links.newest, now):
                 links.submit(action)

@@ -28,6 +28,9 @@ IGNORED_AGAIN_TICKS = 2
 WARY_MAX = 2
 # What a refusal other than `busy` adds to an action's misses.
 REFUSAL_MISSES = 2
+# A pillion is an old action that rides behind a new one. So many begin a spell, are earned by one's receipt, are saved.
+PILLIONS_FIRST, PILLIONS_EARNED, PILLIONS_MAX = 8, 3, 16
+PILLIONS_AT_ONCE = 2
 # For so long after it has admitted an action, a door turns copies away.
 DUPLICATE_MS = 1000
 
@@ -43,6 +46,8 @@ class Waiting:
     give_up_at: int
     # None while it is held back.
     sent_at: int | None = None
+    # Whether the last copy rode behind a new action, and so was expected to be refused.
+    is_pillion: bool = False
     # At the own witness.
     misses: int = 0
     # Whether it has missed a tick, at whichever witness.
@@ -77,7 +82,7 @@ class Sender:
         self._waiting: list[Waiting] = []
         # The action that was signed last, and when one last had more than one miss.
         self._newest, self._late_at = 0, LONG_AGO
-        self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
+        self._rate, self._credit, self._quiet_ticks, self._pillions = RATE_MAX, 3 * RATE_MAX, 0, 0
         self._credited_at = self._halved_at = self._refused_at = self._stalled_at = LONG_AGO
         # A door has said `busy` since the last tick.
         self._is_paused = False
@@ -124,6 +129,17 @@ class Sender:
         self._credit, waiting.sent_at = self._credit - COPY, now
         return True
 
+    def take_pillions(self, newest: int, now: int) -> list[int]:
+        """The held actions that follow one which was just added and sent."""
+        if not self.busy.is_doubtful(now) or any(it.is_urgent for it in self._waiting):
+            return []
+        held = [it for it in self._waiting if it.is_held(now) and it.first_tick <= newest + 1]
+        riding = held[: min(self._pillions, PILLIONS_AT_ONCE)]
+        for it in riding:
+            it.sent_at, it.dropped_at, it.is_pillion = now, NEVER, True
+        self._pillions -= len(riding)
+        return [it.action for it in riding]
+
     def release(self, newest: int, now: int) -> list[int]:
         """The held actions that the credit allows, and that a door which holds the tick `newest` would take."""
         self._is_shedding &= any(it.is_held(now) for it in self._waiting)
@@ -138,7 +154,7 @@ class Sender:
         for it in (it for it in held if it.first_tick <= newest + 1):
             if self._is_paused or self._credit < COPY - OVERDRAFT * it.is_urgent:
                 break
-            self._credit, it.sent_at, it.dropped_at = self._credit - COPY, now, NEVER
+            self._credit, it.sent_at, it.dropped_at, it.is_pillion = self._credit - COPY, now, NEVER, False
             released.append(it.action)
         return released
 
@@ -157,14 +173,15 @@ class Sender:
                 copies.append(it.action)
         return copies
 
-    def handle_move(self, is_nearer: bool) -> None:
+    def handle_move(self, is_nearer: bool, now: int) -> None:
         """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
         self._rate = min(2 * self._rate, RATE_MAX)
         self._credit, self._is_paused = max(self._credit, self._rate, COPY), False
         self.is_wary = (is_nearer or self._ignored_ticks >= IGNORED_AGAIN_TICKS) and self._wary_left > 0
+        self.is_wary &= not self.busy.is_full(now)
         self._wary_left -= self.is_wary
         self.patience.handle_move()
-        self.busy.handle_move()
+        self.busy.handle_move(now)
         for it in self._waiting:
             it.take_back()
 
@@ -173,8 +190,10 @@ class Sender:
         # With these two, another copy is ahead of this one.
         if not it or it.sent_at is None or reason in ("duplicate", "number_used"):
             return
-        sent_at, it.sent_at, self._refused_at = it.sent_at, None, now
-        it.refusals, it.fresh_until, it.is_delayed = it.refusals + 1, now, True
+        sent_at, it.sent_at = it.sent_at, None
+        if it.is_pillion and reason == "busy":
+            return
+        it.refusals, it.fresh_until, it.is_delayed, self._refused_at = it.refusals + 1, now, True, now
         it.is_redirected |= reason == "join_elsewhere"
         if reason in ("busy", "over_allowance"):
             self._credit, self._is_paused = min(self._credit, 0), True
@@ -183,6 +202,8 @@ class Sender:
             if sent_at > self._halved_at:
                 self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
             self._quiet_ticks = 0
+            if not self.busy.is_recent(now):
+                self._pillions = max(self._pillions, PILLIONS_FIRST)
             self.busy.handle_refusal(it.refusals == 1, now)
         else:
             it.misses += REFUSAL_MISSES
@@ -208,11 +229,13 @@ class Sender:
             self.is_wary &= it.is_shared
             if not it.is_shared and misses == 0:
                 self._wary_left = WARY_MAX
-            if self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at):
+            if self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at, now):
                 # What those doors kept out is old by now, and its last call must not wait for a lull.
                 self._refused_at = LONG_AGO
             self._barren_ticks = self._ignored_ticks = 0
             self._credit += REFUND
+            if it.is_pillion:
+                self._pillions = min(self._pillions + PILLIONS_EARNED, PILLIONS_MAX)
 
     def handle_tick(self, since_last_ms: int, age_ms: int, receipts: int, now: int) -> Blame | None:
         """Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick."""
@@ -225,11 +248,11 @@ class Sender:
         # The way from a player into a tick is about a third of the way from its boundary back to the player.
         missed_before = now - clamp(age_ms, 500, 5000) * 4 // 3
         self._spent = min(max(0, self._spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST)
-        alive = [it for it in self._waiting if it.is_alive(now)]
+        alive, has_missed = [it for it in self._waiting if it.is_alive(now)], False
         for it in alive:
             it.is_delayed |= age_ms >= 2 * self._tick_ms
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
-                it.misses, it.is_overdue = it.misses + 1, True
+                it.misses, it.is_overdue, has_missed = it.misses + 1, True, True
                 self.patience.handle_miss(it.misses)
                 if it.misses > 1:
                     self._late_at = now
@@ -237,6 +260,8 @@ class Sender:
                     it.sent_at = None
             if self._spent == ALLOWANCE_BURST:
                 it.dropped_at = min(it.dropped_at, now)
+        if has_missed and not self.has_receipt:
+            self.busy.handle_miss(now)
         is_clearing = self._is_clearing(now)
         if now >= self._credited_at + self._tick_ms // 2:
             self._add_credit(now)
@@ -262,17 +287,23 @@ class Sender:
         for it in self._waiting:
             if it.misses > 1:
                 it.take_back()
+        # Whether a door that says `busy` is shut is for `Busy` to judge.
+        if self.busy.is_recent(now) or self.busy.is_full(now):
+            return "slow"
         if blame == "swallowing" and not self._is_refused(now):
             return blame
         return "slow" if self._barren_ticks < LULL_TICKS else "blocking"
 
     def _may_go(self, now: int) -> list[Waiting]:
-        """The held actions that need not wait for room. While the door says `busy`, those are only the newest."""
+        """The held actions that need not wait for room. While the door says `busy`, those are the fresh ones."""
         held = [it for it in self._waiting if it.is_held(now)]
         # The backlog of a stall is no overload: it is gone once it has been sent.
-        if self._is_clearing(now) or self.busy.has_room(now):
+        if (self._is_clearing(now) and not self.busy.is_full(now)) or self.busy.has_room(now):
             return held
-        return [it for it in held if it.is_urgent or it.action == self._newest or now < it.fresh_until]
+        return [it for it in held if it.is_urgent or self._is_tried(it, now) or now < it.fresh_until]
+
+    def _is_tried(self, waiting: Waiting, now: int) -> bool:
+        return waiting.action == self._newest and (not self.busy.is_rationed(now) or now >= waiting.last_call_at)
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)

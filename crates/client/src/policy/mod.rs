@@ -185,7 +185,7 @@ impl Policy {
                 if links.own().is_some_and(|own| own.id == link) {
                     sender.handle_refusal(action, reason, now);
                     match reason {
-                        Reason::Busy if sender.is_wary() => { why("wary".into()); links.set_blame(Some(Blame::Blocking)) }
+                        Reason::Busy if sender.is_wary() => links.set_blame(Some(Blame::Blocking)),
                         Reason::Busy => links.handle_busy(now),
                         Reason::JoinElsewhere => links.set_blame(Some(Blame::Blocking)),
                         _ => {}
@@ -208,6 +208,9 @@ impl Policy {
                 let may_send = links.own().is_some() && first_tick <= links.newest + 1;
                 if sender.add(action, is_urgent, (life_ms, first_tick), may_send, now) {
                     links.submit(action);
+                    for pillion in sender.take_pillions(links.newest, now) {
+                        links.submit(pillion);
+                    }
                 }
                 return;
             }
@@ -215,11 +218,9 @@ impl Policy {
             Input::Add { gateway } => return links.add(gateway),
             Input::Remove { gateway } => return links.choice.remove(gateway),
         }
-        if let Some(text) = WHY.take() { if !links.is_moving(now) { sender.last_why = text; } }
         links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
-            if links.left_for == Why::Swallowing && knob(9) > 0 { eprintln!("MOVE {}", sender.last_why); }
             sender.handle_move(links.left_for == Why::Far, now);
         }
         if (has_joined || is_news) && links.own().is_some() && !links.is_moving(now) {
@@ -270,13 +271,4 @@ impl Policy {
     pub fn gateway_count(&self) -> usize {
         self.links.choice.count() as usize
     }
-}
-
-thread_local! { static WHY: std::cell::Cell<Option<String>> = const { std::cell::Cell::new(None) }; }
-fn why(text: String) { WHY.set(Some(text)); }
-fn knob(at: usize) -> i64 {
-    static KNOBS: std::sync::LazyLock<Vec<i64>> = std::sync::LazyLock::new(|| {
-        std::env::var("HM_KNOBS").unwrap_or_default().split(',').filter_map(|it| it.parse().ok()).collect()
-    });
-    KNOBS.get(at).copied().unwrap_or(0)
 }

@@ -5,8 +5,12 @@
 //! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
 //! sent after its life, so no backlog outlasts its cause by more than that.
 //!
-//! While the door says `busy`, only the newest actions are sent. One that was refused or held back, and has a newer one
-//! behind it, waits until [`Busy`] shows room or another witness is the own one, and otherwise expires.
+//! While the door says `busy`, the citizen's share is for fresh actions. One that was refused or held back waits until
+//! [`Busy`] shows room or another witness is the own one, and otherwise expires. Only the newest is sent again, to test a
+//! door that has yet to show that it shares.
+//!
+//! A door that refuses at random has room all the same. So old actions also ride as *pillions* right behind a new one,
+//! which has then used the share if there is one. That goes on for as long as a third of them get through.
 //!
 //! Neither that thrift nor patience may use an action's life up, so in its second half the action has its *last call*.
 //! If it is *stuck*, it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
@@ -19,7 +23,7 @@
 //! successor, and of a witness that it chose only for being near, until that has delivered an action which it alone had.
 //! Such a witness gets no slack for delivering nothing, and may not say `busy`.
 
-use super::{knob, why, 
+use super::{
     ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER,
     busy::Busy,
     patience::{Blame, Patience},
@@ -52,6 +56,11 @@ const IGNORED_AGAIN_TICKS: i64 = 2;
 const WARY_MAX: i64 = 2;
 /// What a refusal other than `busy` adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: i64 = 2;
+/// The pillions that a spell of refusals begins with, that one's receipt earns, and that can be saved.
+const PILLIONS_FIRST: i64 = 8;
+const PILLIONS_EARNED: i64 = 3;
+const PILLIONS_MAX: i64 = 16;
+const PILLIONS_AT_ONCE: usize = 2;
 /// For so long after it has admitted an action, a door turns copies away.
 const DUPLICATE_MS: Ms = 1000;
 
@@ -64,6 +73,7 @@ pub struct Sender {
     rate: i64,
     quiet_ticks: i64,
     credit: i64,
+    pillions: i64,
     /// Ticks can come in a rush, which brings no more credit than one.
     credited_at: Ms,
     /// One full door refuses many actions, and only those sent after this halve the rate again.
@@ -88,7 +98,6 @@ pub struct Sender {
     is_shedding: bool,
     patience: Patience,
     pub busy: Busy,
-    pub last_why: String,
 }
 
 struct Waiting {
@@ -101,6 +110,8 @@ struct Waiting {
     give_up_at: Ms,
     /// `None` while it is held back.
     sent_at: Option<Ms>,
+    /// Whether the last copy rode behind a new action, and so was expected to be refused.
+    is_pillion: bool,
     /// At the own witness.
     misses: i64,
     /// Whether it has missed a tick, at whichever witness.
@@ -126,6 +137,7 @@ impl Sender {
             rate: RATE_MAX,
             quiet_ticks: 0,
             credit: 3 * RATE_MAX,
+            pillions: 0,
             credited_at: LONG_AGO,
             halved_at: LONG_AGO,
             is_paused: false,
@@ -140,7 +152,6 @@ impl Sender {
             is_shedding: false,
             patience: Patience::new(),
             busy: Busy::new(tick_ms),
- last_why: String::new(),
         }
     }
 
@@ -189,6 +200,7 @@ impl Sender {
             last_call_at: now + life_ms / 2,
             give_up_at: now + life_ms,
             sent_at: is_sent.then_some(now),
+            is_pillion: false,
             misses: 0,
             is_overdue: false,
             is_delayed: false,
@@ -199,6 +211,20 @@ impl Sender {
         };
         self.waiting.insert(if is_urgent { urgent } else { self.waiting.len() }, waiting);
         is_sent
+    }
+
+    /// The held actions that follow one which was just added and sent.
+    pub fn take_pillions(&mut self, newest: i64, now: Ms) -> Vec<ActionNumber> {
+        let may_ride = self.busy.is_doubtful(now) && self.waiting.iter().all(|it| !it.is_urgent);
+        let count = if may_ride { self.pillions as usize } else { 0 };
+        let held = self.waiting.iter_mut().filter(|it| it.is_held(now));
+        let riding =
+            held.filter(|it| it.first_tick <= newest + 1).take(count.min(PILLIONS_AT_ONCE));
+        Vec::from_iter(riding.map(|it| {
+            (it.sent_at, it.dropped_at, it.is_pillion) = (Some(now), NEVER, true);
+            self.pillions -= 1;
+            it.action
+        }))
     }
 
     /// The held actions that the credit allows, and that a door which holds the tick `newest` would take.
@@ -221,7 +247,7 @@ impl Sender {
                 break;
             }
             self.credit -= COPY;
-            (waiting.sent_at, waiting.dropped_at) = (Some(now), NEVER);
+            (waiting.sent_at, waiting.dropped_at, waiting.is_pillion) = (Some(now), NEVER, false);
             released.push(waiting.action);
         }
         released
@@ -230,11 +256,12 @@ impl Sender {
     /// Tells the held actions that may be sent now from those that must wait for room.
     fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
         // The backlog of a stall is no overload: it is gone once it has been sent.
-        let has_room = self.is_clearing(now) && !self.busy.is_full(now) || self.busy.has_room(now);
-        let (newest, is_rationed) = (self.newest, self.busy.is_rationed(now) && (knob(5) == 0 || self.busy.has_delivered()));
+        let is_clearing = self.is_clearing(now) && !self.busy.is_full(now);
+        let has_room = is_clearing || self.busy.has_room(now);
+        let (newest, is_rationed) = (self.newest, self.busy.is_rationed(now));
         move |it| {
-            it.is_held(now)
-                && (has_room || it.is_urgent || it.action == newest && (!is_rationed || now >= it.last_call_at) || now < it.fresh_until)
+            let is_tried = it.action == newest && (!is_rationed || now >= it.last_call_at);
+            it.is_held(now) && (has_room || it.is_urgent || is_tried || now < it.fresh_until)
         }
     }
 
@@ -263,8 +290,9 @@ impl Sender {
         self.rate = (2 * self.rate).min(RATE_MAX);
         self.credit = self.credit.max(self.rate).max(COPY);
         self.is_paused = false;
-        self.is_wary =
-            (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS) && self.wary_left > 0 && !self.busy.is_full(now);
+        self.is_wary = (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS)
+            && self.wary_left > 0
+            && !self.busy.is_full(now);
         self.wary_left -= i64::from(self.is_wary);
         self.patience.handle_move();
         self.busy.handle_move(now);
@@ -277,6 +305,9 @@ impl Sender {
         let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
+        if waiting.is_pillion && reason == Reason::Busy {
+            return;
+        }
         waiting.refusals += 1;
         (waiting.fresh_until, waiting.is_delayed) = (now, true);
         waiting.is_redirected |= reason == Reason::JoinElsewhere;
@@ -292,6 +323,9 @@ impl Sender {
                 self.halved_at = now;
             }
             self.quiet_ticks = 0;
+            if !self.busy.is_recent(now) {
+                self.pillions = self.pillions.max(PILLIONS_FIRST);
+            }
             self.busy.handle_refusal(waiting.refusals == 1, now);
         } else {
             waiting.misses += REFUSAL_MISSES;
@@ -313,12 +347,15 @@ impl Sender {
             if !waiting.is_shared && misses == 0 {
                 self.wary_left = WARY_MAX;
             }
-            if (knob(6) == 0 || waiting.sent_at.is_some()) && self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO)) {
+            if self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO), now) {
                 // What those doors kept out is old by now, and its last call must not wait for a lull.
                 self.refused_at = LONG_AGO;
             }
             (self.barren_ticks, self.ignored_ticks) = (0, 0);
             self.credit += REFUND;
+            if waiting.is_pillion {
+                self.pillions = (self.pillions + PILLIONS_EARNED).min(PILLIONS_MAX);
+            }
         }
     }
 
@@ -343,11 +380,13 @@ impl Sender {
         let missed_before = now - age_ms.clamp(500, 5000) * 4 / 3;
         let burst = i64::from(ALLOWANCE_BURST);
         self.spent = ((self.spent - i64::from(ALLOWANCE_PER_TICK)).max(0) + receipts).min(burst);
+        let mut has_missed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
                 (waiting.misses, waiting.is_overdue) = (waiting.misses + 1, true);
                 self.patience.handle_miss(waiting.misses);
+                has_missed = true;
                 self.late_at = if waiting.misses > 1 { now } else { self.late_at };
                 if now >= waiting.dropped_at + DUPLICATE_MS {
                     waiting.sent_at = None;
@@ -356,6 +395,9 @@ impl Sender {
             if self.spent == burst {
                 waiting.dropped_at = waiting.dropped_at.min(now);
             }
+        }
+        if has_missed && !self.has_receipt() {
+            self.busy.handle_miss(now);
         }
         let is_clearing = self.is_clearing(now);
         if now >= self.credited_at + self.tick_ms / 2 {
@@ -386,9 +428,9 @@ impl Sender {
         let blame = blame.max(fails_again.then_some(Blame::Swallowing))?;
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
-        why(format!("miss {blame:?} failing={is_failing} refused={} barren={} full={}", self.is_refused(now), self.barren_ticks >= LULL_TICKS, self.busy.is_full(now)));
         match blame {
-            _ if self.busy.is_full(now) && knob(0) > 1 => Some(Blame::Slow),
+            // Whether a door that says `busy` is shut is for [`Busy`] to judge.
+            _ if self.busy.is_recent(now) || self.busy.is_full(now) => Some(Blame::Slow),
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),

@@ -41,6 +41,10 @@ pub enum Mood {
     Rationing,
     /// The same in a far deeper overload: each citizen gets one action in so long, and the first at once.
     Thin(Millis),
+    /// It says "busy" to half of all copies, at random.
+    Fickle,
+    /// As [`Self::Thin`], and what it admits takes this much longer to reach a tick.
+    ThinAndTardy(Millis, Millis),
     /// It refuses whoever says [`FORBIDDEN`], after this long, and lets all else through.
     Picky(Millis, Reason),
     CatchingUp,
@@ -301,7 +305,8 @@ impl Town {
                 let is_busy = match mood {
                     Mood::Busy => true,
                     Mood::Rationing => self.unsealed().any(|it| it.citizen == action.citizen),
-                    Mood::Thin(ms) => self
+                    Mood::Fickle => hollowmere_rules::hash(1, self.knocks as u32, 0) % 2 == 0,
+                    Mood::Thin(ms) | Mood::ThinAndTardy(ms, _) => self
                         .served_at
                         .get(&(wire.witness, action.citizen))
                         .is_some_and(|&at| now < at + ms),
@@ -315,7 +320,10 @@ impl Town {
                     _ => {
                         self.admitted += 1;
                         self.served_at.insert((wire.witness, action.citizen), now);
-                        let delay_ms = if let Mood::Tardy(ms) = mood { ms } else { 0 };
+                        let delay_ms = match mood {
+                            Mood::Tardy(ms) | Mood::ThinAndTardy(_, ms) => ms,
+                            _ => 0,
+                        };
                         self.lanes.push((now + delay_ms, action.into_action()));
                         Ok(())
                     }

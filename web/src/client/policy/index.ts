@@ -24,7 +24,8 @@ export class Policy {
     if (input.type === "act") {
       const { action, is_urgent, life_ms, first_tick } = input;
       const maySend = links.own !== null && first_tick <= links.newest + 1;
-      if (sender.add(action, is_urgent, life_ms, first_tick, maySend, now)) links.submit(action);
+      if (sender.add(action, is_urgent, life_ms, first_tick, maySend, now))
+        for (const sent of [action, ...sender.takePillions(links.newest, now)]) links.submit(sent);
       return;
     }
     if (input.type === "settled") return sender.settle(input.action, input.is_expired, now);
@@ -43,7 +44,7 @@ export class Policy {
     links.steer(now);
     const { hasJoined } = links;
     links.hasJoined = false;
-    if (hasJoined) sender.handleMove(links.leftFor === "far");
+    if (hasJoined) sender.handleMove(links.leftFor === "far", now);
     if ((hasJoined || isNews) && links.own && !links.isMoving(now))
       for (const action of sender.release(links.newest, now)) links.submit(action);
   }

@@ -27,12 +27,17 @@ const IGNORED_AGAIN_TICKS = 2;
 const WARY_MAX = 2;
 /** What a refusal other than `busy` adds to an action's misses. */
 const REFUSAL_MISSES = 2;
+/** A pillion is an old action that rides behind a new one. So many begin a spell, are earned by one's receipt, are saved. */
+const [PILLIONS_FIRST, PILLIONS_EARNED, PILLIONS_MAX] = [8, 3, 16];
+const PILLIONS_AT_ONCE = 2;
 /** For so long after it has admitted an action, a door turns copies away. */
 const DUPLICATE_MS = 1_000;
 
 class Waiting {
   /** Null while it is held back. */
   sentAt: number | null = null;
+  /** Whether the last copy rode behind a new action, and so was expected to be refused. */
+  isPillion = false;
   /** At the own witness. */
   misses = 0;
   /** Whether it has missed a tick, at whichever witness. */
@@ -77,6 +82,7 @@ export class Sender {
   #rate = RATE_MAX;
   #quietTicks = 0;
   #credit = 3 * RATE_MAX;
+  #pillions = 0;
   #creditedAt = LONG_AGO;
   /** One full door refuses many actions, and only those sent after this halve the rate again. */
   #halvedAt = LONG_AGO;
@@ -139,6 +145,16 @@ export class Sender {
     return true;
   }
 
+  /** The held actions that follow one which was just added and sent. */
+  takePillions(newest: number, now: number): number[] {
+    if (!this.busy.isDoubtful(now) || this.#waiting.some((it) => it.isUrgent)) return [];
+    const held = this.#waiting.filter((it) => it.isHeld(now) && it.firstTick <= newest + 1);
+    const riding = held.slice(0, Math.min(this.#pillions, PILLIONS_AT_ONCE));
+    for (const it of riding) [it.sentAt, it.droppedAt, it.isPillion] = [now, NEVER, true];
+    this.#pillions -= riding.length;
+    return riding.map((it) => it.action);
+  }
+
   /** The held actions that the credit allows, and that a door which holds the tick `newest` would take. */
   release(newest: number, now: number): number[] {
     this.#isShedding &&= this.#waiting.some((it) => it.isHeld(now));
@@ -149,18 +165,19 @@ export class Sender {
     const released = [];
     for (const it of held.filter(({ firstTick }) => firstTick <= newest + 1)) {
       if (this.#isPaused || this.#credit < COPY - (it.isUrgent ? OVERDRAFT : 0)) break;
-      [this.#credit, it.sentAt, it.droppedAt] = [this.#credit - COPY, now, NEVER];
+      [this.#credit, it.sentAt, it.droppedAt, it.isPillion] = [this.#credit - COPY, now, NEVER, false];
       released.push(it.action);
     }
     return released;
   }
 
-  /** The held actions that need not wait for room. While the door says `busy`, those are only the newest. */
+  /** The held actions that need not wait for room. While the door says `busy`, those are the fresh ones. */
   #mayGo(now: number): Waiting[] {
     const held = this.#waiting.filter((it) => it.isHeld(now));
     // The backlog of a stall is no overload: it is gone once it has been sent.
-    if (this.#isClearing(now) || this.busy.hasRoom(now)) return held;
-    return held.filter((it) => it.isUrgent || it.action === this.#newest || now < it.freshUntil);
+    if ((this.#isClearing(now) && !this.busy.isFull(now)) || this.busy.hasRoom(now)) return held;
+    const isTried = (it: Waiting) => it.action === this.#newest && (!this.busy.isRationed(now) || now >= it.lastCallAt);
+    return held.filter((it) => it.isUrgent || isTried(it) || now < it.freshUntil);
   }
 
   /** Second copies of the actions that are on their way or were redirected, as far as the credit goes. */
@@ -180,13 +197,14 @@ export class Sender {
   }
 
   /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
-  handleMove(isNearer: boolean): void {
+  handleMove(isNearer: boolean, now: number): void {
     this.#rate = Math.min(2 * this.#rate, RATE_MAX);
     [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate, COPY), false];
     this.#isWary = (isNearer || this.#ignoredTicks >= IGNORED_AGAIN_TICKS) && this.#waryLeft > 0;
+    this.#isWary &&= !this.busy.isFull(now);
     this.#waryLeft -= Number(this.#isWary);
     this.patience.handleMove();
-    this.busy.handleMove();
+    this.busy.handleMove(now);
     for (const it of this.#waiting) it.takeBack();
   }
 
@@ -195,7 +213,9 @@ export class Sender {
     // With these two, another copy is ahead of this one.
     if (!it || it.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     const { sentAt } = it;
-    [it.sentAt, it.refusals, it.freshUntil, it.isDelayed] = [null, it.refusals + 1, now, true];
+    it.sentAt = null;
+    if (it.isPillion && reason === "busy") return;
+    [it.refusals, it.freshUntil, it.isDelayed] = [it.refusals + 1, now, true];
     it.isRedirected ||= reason === "join_elsewhere";
     this.#refusedAt = now;
     if (reason === "busy" || reason === "over_allowance")
@@ -204,6 +224,7 @@ export class Sender {
     if (reason !== "busy") return this.patience.handleMiss((it.misses += REFUSAL_MISSES));
     if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];
     this.#quietTicks = 0;
+    if (!this.busy.isRecent(now)) this.#pillions = Math.max(this.#pillions, PILLIONS_FIRST);
     this.busy.handleRefusal(it.refusals === 1, now);
   }
 
@@ -219,9 +240,10 @@ export class Sender {
     this.#isWary &&= it.isShared;
     if (!it.isShared && misses === 0) this.#waryLeft = WARY_MAX;
     // What a run of shut doors kept out is old by now, and its last call must not wait for a lull.
-    if (this.busy.handleReceipt(it.sentAt ?? LONG_AGO)) this.#refusedAt = LONG_AGO;
+    if (this.busy.handleReceipt(it.sentAt ?? LONG_AGO, now)) this.#refusedAt = LONG_AGO;
     this.#barrenTicks = this.#ignoredTicks = 0;
     this.#credit += REFUND;
+    if (it.isPillion) this.#pillions = Math.min(this.#pillions + PILLIONS_EARNED, PILLIONS_MAX);
   }
 
   /** Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick. */
@@ -239,16 +261,18 @@ export class Sender {
     const missedBefore = now - Math.floor((clamp(ageMs, 500, 5_000) * 4) / 3);
     this.#spent = Math.min(Math.max(0, this.#spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST);
     const alive = this.#waiting.filter((it) => now < it.giveUpAt);
+    let hasMissed = false;
     for (const it of alive) {
       it.isDelayed ||= ageMs >= 2 * tickMs;
       if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
         this.patience.handleMiss(++it.misses);
-        it.isOverdue = true;
+        it.isOverdue = hasMissed = true;
         if (it.misses > 1) this.#lateAt = now;
         if (now >= it.droppedAt + DUPLICATE_MS) it.sentAt = null;
       }
       if (this.#spent === ALLOWANCE_BURST) it.droppedAt = Math.min(it.droppedAt, now);
     }
+    if (hasMissed && !this.hasReceipt) this.busy.handleMiss(now);
     const isClearing = this.#isClearing(now);
     if (now >= this.#creditedAt + (tickMs >> 1)) {
       this.#addCredit(now);
@@ -272,6 +296,8 @@ export class Sender {
     if (!blame && !isFailing) return null;
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
+    // Whether a door that says `busy` is shut is for `Busy` to judge.
+    if (this.busy.isRecent(now) || this.busy.isFull(now)) return "slow";
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
     return this.#barrenTicks < LULL_TICKS ? "slow" : "blocking";
   }
