@@ -43,6 +43,7 @@ pub fn recorded() -> impl Iterator<Item = String> {
             refusing(Rationing, 1),
             late_after_a_halt(),
             full_everywhere(),
+            troubles_in_a_full_world(),
         ])
         .flat_map(|world| world.lines)
 }
@@ -81,6 +82,30 @@ fn full_everywhere() -> World {
     assert_eq!(own(&world), Some(1), "a second full door is left as quickly as the first");
     world.act(80..200);
     assert!(own(&world) > Some(1), "one receipt keeps a player for ever");
+    world
+}
+
+/// In a full world a door refuses single actions, the world stalls, and a witness ignores actions and then dies.
+fn troubles_in_a_full_world() -> World {
+    let mut world = World::new(0, vec![Rationing; 10]);
+    world.pass(3_000);
+    world.moods[0] = Flooded;
+    world.act(0..45);
+    let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
+    assert_eq!(own(&world), Some(1));
+    world.moods.fill(Paused);
+    world.pass(2_500);
+    world.moods.fill(Rationing);
+    world.act(45..95);
+    let censor = own(&world).unwrap();
+    world.moods[censor] = Censor;
+    world.act(95..123);
+    world.moods.fill(Flooded);
+    world.moods[censor] = Dead;
+    world.act(123..127);
+    let successor = own(&world);
+    world.act(127..137);
+    assert_eq!(own(&world), successor, "a full door is left at its first refusal");
     world
 }
 
