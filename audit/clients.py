@@ -16,7 +16,7 @@ from protocol import NEVER_SKIP, Action, Recalled, Update
 
 UNREACHABLE = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 PATIENCE_S = 2.5
-SEARCH_PATIENCE_S = 10  # docs/protocol.md, section 11
+SEARCH_PATIENCE_S = 10  # docs/reference/protocol.md, section 11
 
 
 class Http:

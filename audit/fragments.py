@@ -1,4 +1,4 @@
-"""Restores packs from fragments. Written from docs/fragment-format.md, by plain Lagrange interpolation."""
+"""Restores packs from fragments. Written from docs/reference/fragment-format.md, by plain Lagrange interpolation."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass

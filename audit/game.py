@@ -1,4 +1,4 @@
-"""The little of docs/rules.md that the audit plays and reads."""
+"""The little of docs/reference/rules.md that the audit plays and reads."""
 
 from collections import Counter, namedtuple
 from functools import cache

@@ -1,4 +1,4 @@
-"""The auctions of docs/rules.md, recomputed from receipts alone. Only sums are recomputed, so no lot is drawn."""
+"""The auctions of docs/reference/rules.md, recomputed from receipts alone. Only sums are recomputed, so no lot is drawn."""
 
 from collections import Counter, namedtuple
 

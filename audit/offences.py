@@ -1,4 +1,4 @@
-"""What a broken client sends, and the refusal or goodbye that docs/protocol.md gives for each. The bytes go over a bare socket."""
+"""What a broken client sends, and the refusal or goodbye that docs/reference/protocol.md gives for each. The bytes go over a bare socket."""
 
 import asyncio
 import json

@@ -1,6 +1,6 @@
 """Decodes the shared history in some seats' archives, and holds every tick against its header.
 
-Written from docs/archive-format.md. The headers must lead from the founding record to the state hash that this prints.
+Written from docs/reference/archive-format.md. The headers must lead from the founding record to the state hash that this prints.
 """
 
 import json

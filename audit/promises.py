@@ -17,7 +17,7 @@ LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/witnesses/timeouts.md, where a
 TWINS_SHOWN_S = 10  # "within seconds"
 RECALL_TICKS, JOINS_AT_ONCE = 128, 256
 HELD_S = 1.3  # a door's one and a half ticks, and 0.4 s for the way there and back
-CAP_LAG_TICKS = 2  # docs/amendments.md: "within a tick or two of its first tick"
+CAP_LAG_TICKS = 2  # docs/reference/amendments.md: "within a tick or two of its first tick"
 SILENCE_S = 1.3  # after which a good client looks for another witness
 
 
@@ -123,7 +123,7 @@ def commands_behind(e, action, tick):
 
 
 def is_pledge_to_an_upgrade(e, action):
-    """By docs/upgrades.md, each founder's witness signs these by itself, for the upgrades that its world was founded without."""
+    """By docs/reference/upgrades.md, each founder's witness signs these by itself, for the upgrades that its world was founded without."""
     seat, founders = action.citizen - FIRST_PLEDGER, e.founding["witnesses"]
     verbs = (b"\xffHMSHARE1" + pack("<BQII", 1, 0xc02ec6 + upgrade << 40, 0, 0) for upgrade in range(2, 256))
     return (seat in range(len(founders)) and action.key.hex() == founders[seat]["ed25519"] and action.verb in verbs
@@ -618,7 +618,7 @@ def queries_are_refused(e):
 
 
 def successions(e):
-    """By docs/succession.md, from the inputs alone: each change, and for each nomination or acceptance (tick, action, whether it counts)."""
+    """By docs/reference/succession.md, from the inputs alone: each change, and for each nomination or acceptance (tick, action, whether it counts)."""
     committee, sequences, motions, changes, verdicts, ready = list(e.founding["witnesses"]), {}, {}, [], [], None
     for tick, (inputs, _) in sorted(e.ticks.items()):
         if changes and changes[-1].first_tick == tick:

@@ -1,4 +1,4 @@
-"""The bytes, hashes and proofs of docs/protocol.md and docs/history.md. Whatever is wrong raises `Invalid`."""
+"""The bytes, hashes and proofs of docs/reference/protocol.md and docs/reference/history.md. Whatever is wrong raises `Invalid`."""
 
 from collections import namedtuple
 from functools import cache, lru_cache
@@ -13,9 +13,9 @@ LIFE_TICKS = 100
 IDS_MAX = 2**24 - 1024
 LAST_ID, FULL_PAGE = 2**24 - 1, 50
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
-FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
-FIRST_PLEDGER = 2**24 - 1024  # docs/fragment-format.md
-FIRST_NOMINATOR, HANDOVER = 2**24 - 514, 2**24 - 258  # the entities of docs/succession.md
+FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/reference/amendments.md
+FIRST_PLEDGER = 2**24 - 1024  # docs/reference/fragment-format.md
+FIRST_NOMINATOR, HANDOVER = 2**24 - 514, 2**24 - 258  # the entities of docs/reference/succession.md
 HANDOVER_TICKS = 200
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()

@@ -9,7 +9,7 @@ import stories
 from world import ADMIN_PORT, NOMINATED_PORT, PUBLIC_PORT
 
 Change = namedtuple("Change", "leaver newcomer first_tick")
-OLD_EPOCH_TICKS = 32  # after the switch, docs/witnesses/hand-overs.md
+OLD_EPOCH_TICKS = 32  # after the switch, docs/internals/hand-overs.md
 ROOM_FOR_A_STORY_TICKS = 70
 
 

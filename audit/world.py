@@ -232,7 +232,7 @@ class World:
                 await self.examine_disk(node, self.given[node])
 
     async def examine_disk(self, node, tick, kind="disk"):
-        """The log alone must have the tick's record, at once (docs/history.md). One that lacks it is copied, as evidence."""
+        """The log alone must have the tick's record, at once (docs/reference/history.md). One that lacks it is copied, as evidence."""
         chain = ["--handovers", file] if (file := self.folder / "handovers.json").exists() else []
         code, output = await self.command(node, "verify", "--from", "data/log", *chain, "--tick", tick)
         self.note(kind, node=node, tick=tick, code=code, output=output)

@@ -50,7 +50,7 @@ A roll hashes 64 bits of the tick's chance, the citizen and its count of strokes
 | strikes only when the newest chance that it can know promises a soft answer | 1,725 | 3.55 |
 | the same bot, told the tick's own chance | 1,725 | 0.99 |
 
-The last row is what [a cheating leader](../docs/threat-model.md#no-player-can-foresee-a-roll-or-the-order-in-a-tick) can do for its friends. Stamina bounds it: they are hurt less, and strike no more often.
+The last row is what [a cheating leader](../docs/internals/threat-model.md#no-player-can-foresee-a-roll-or-the-order-in-a-tick) can do for its friends. Stamina bounds it: they are hurt less, and strike no more often.
 
 ## Danger, loot and parties without timers
 

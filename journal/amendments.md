@@ -25,7 +25,7 @@ by then the action is signed by a witness key anyway, which is C.
 
 B keeps junk out of execution, but makes a second kind of input that every reader of history must know.
 
-**C was built** (`state::amendment`, [docs/amendments.md](../docs/amendments.md)). It adds no cryptography and no message. Nobody collects
+**C was built** (`state::amendment`, [docs/reference/amendments.md](../docs/reference/amendments.md)). It adds no cryptography and no message. Nobody collects
 anything. Each vote has a receipt
 and a proof, `hollowmere status` shows the count, and a vote can be taken back. "Signed by 43 witnesses and recorded as an
 input" has become 43 inputs. What it gives up: the witness's key must sign on a machine that can reach the world, and

@@ -8,7 +8,7 @@ Its reports, the failing ones too, are in `audit/reports/`.
 
 | | On | What | Story |
 | --- | --- | --- | --- |
-| 1 | `292899c4` | A witness killed within 50 ms of showing a tick did not have it in its history log (5 of 5; 0 of 28 later kills), against a sentence in `docs/history.md` | any kill just after a tick |
+| 1 | `292899c4` | A witness killed within 50 ms of showing a tick did not have it in its history log (5 of 5; 0 of 28 later kills), against a sentence in `docs/reference/history.md` | any kill just after a tick |
 | 2 | `292899c4` | **A fork, with no cheat.** Of 7, two were cut off at tick 18 and five went on to 24. Three of the five were wiped and started beside the two. They vouched for each other, and certified other hashes from tick 19. Afterwards a witness with the true ticks "repaired" itself onto the fork | `a_third_wiped_meet_the_stale` |
 | 3 | `292899c4` | A follower on an old disk served tick 3 as the newest after tick 8 had been seen, on the word of a witness that was not ready itself | `all_killed_and_an_old_disk_returns_first` |
 | 4 | `30e42da4` | In 2 of 5 tries a wiped witness completed a quorum in a halt, where the guide says that it waits for a quorum of the others. No fork came of it | `wiped_witness_would_complete_the_quorum` |
@@ -22,8 +22,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, and a tick that is certified before that waits for its record | a kill just after a tick |
 | 13 | `2ab52e6` | A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166. Fixed in `6676c14`: a tick is shown only once the batches fetched for it are synced too. It now has a test (`orderer/tests.rs`), and writing that showed two more holes: see below | `too_many_paused`, then a kill; seed 1 |
 | 14 | `2ab52e6` | Seven ticks came late, the worst by 5.9 s, with five of seven up. Each halt had counted as a slow network, until one witness's timeouts stood at 750%, and after a pause each link stalled for 1.25 s. Fixed in `b77f1dc` to `d123d45`: [ordering-engine.md](ordering-engine.md#a-halt-is-not-a-slow-network) | `too_many_paused`, then two kills; seed 2 |
-| 15 | `6676c14` | A follower, wiped 2.6 s before, gave a tick 3.5 s old without surroundings, against `docs/protocol.md`. Any node could, just after a start or a download, to a player who resumed before its first state. Since `976d29f` it says `not_ready` until that tick is seven ticks old. Staying unready that long for everybody would have added 4 s to many starts | `follower_returns_while_a_minority_is_behind`; seed 1 |
-| 16 | before `b43212b` | A wiped witness showed the tick of the state that it had downloaded, and was killed. That tick's inputs were on the others' disks only, against `docs/history.md`. Since `b43212b` it answers from the next tick on, so in a halt not at all | `killed_again_while_catching_up`; seed 3, in a developer's run |
+| 15 | `6676c14` | A follower, wiped 2.6 s before, gave a tick 3.5 s old without surroundings, against `docs/reference/protocol.md`. Any node could, just after a start or a download, to a player who resumed before its first state. Since `976d29f` it says `not_ready` until that tick is seven ticks old. Staying unready that long for everybody would have added 4 s to many starts | `follower_returns_while_a_minority_is_behind`; seed 1 |
+| 16 | before `b43212b` | A wiped witness showed the tick of the state that it had downloaded, and was killed. That tick's inputs were on the others' disks only, against `docs/reference/history.md`. Since `b43212b` it answers from the next tick on, so in a halt not at all | `killed_again_while_catching_up`; seed 3, in a developer's run |
 | 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
 | 18 | `5667d09` | The last witness moved to an address that nobody knew. It took 15.2 s to sign again, and when it had to carry the quorum two ticks came up to 0.7 s late. We infer that the fix for 17 let it dial one peer every 4 s. Fixed by `db6a172`, with dialling in turns of 1 s | `first_and_last_move_house` |
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
@@ -41,7 +41,7 @@ must work. The only other choice is to wait for everybody after each restart, so
 
 **The documents** were enough: hashes, proofs, frames and signatures all worked at the first try. They did not give the order of a citizen's
 receipts, what `ready` means in `/v1/status`, what a running witness answers while cut off, or the limit on old logs. One link was dead.
-`docs/rules.md` did not define "the order of citizens in the tick". It does now, but nobody has executed the rules from it.
+`docs/reference/rules.md` did not define "the order of citizens in the tick". It does now, but nobody has executed the rules from it.
 
 **A second auditor**, who had not read the program either, made the pass on `2ab52e6`. It added damaged disks, pages and five checks to the full run;
 none of those found anything. Each new check was seen to fail on doctored facts, once and by hand; `selftest.py` now has a case for each.
@@ -182,7 +182,7 @@ The others' logs then show four leaders replaced: 6, 5, 6 and 5, at 0.51, 1.01, 
 We infer that such a witness still bids and wins, and then proposes nothing, since to it no tick is due. Two of the other five had started 1.7 s before, so they were within the allowance of a restart,
 but both were signing before the boundary. The story is `clocks_stepped_on_a_minority`.
 
-**A smaller one:** `/v1/entities/16777215` gave `record: null` while its proof held an adopted amendment (`679a4a3`). `docs/protocol.md` gives null for a vacant id.
+**A smaller one:** `/v1/entities/16777215` gave `record: null` while its proof held an adopted amendment (`679a4a3`). `docs/reference/protocol.md` gives null for a vacant id.
 
 ## The cap, the door, and clients that skip
 

@@ -5,7 +5,7 @@ All figures are from one 32-core machine without a GPU, shared with builds and t
 
 ## A second opinion
 
-The TypeScript client was written from `docs/protocol.md` and `docs/rules.md`, without reading the Rust. On its first run it agreed with
+The TypeScript client was written from `docs/reference/protocol.md` and `docs/reference/rules.md`, without reading the Rust. On its first run it agreed with
 all the vectors but one, and that was its own mistake: it took a verb of 257 bytes, which the document forbids. Its first run against
 real witnesses passed too. The vectors have only four witnesses, so a bitmap of two bytes was tried apart, in a world of ten.
 

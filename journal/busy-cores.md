@@ -63,7 +63,7 @@ With 343 streams for each gateway, and so more than the 256 that are never sent 
 The brake held a round at 95% of a tick *beyond its fixed part*, which is over a whole tick, where the gateway sends players away. They then asked another full gateway for all that they had missed.
 The 95% now include the fixed part, and a link that is short by at most half gets ten ticks before anybody must leave. That run was on a saturated machine, and was not repeated.
 
-The [random rushes](../docs/lab.md#the-simulator) found another loop. Once many streams trail, the round is short and the link is full of their catching up, so the cap stayed high. Those who are left out now count twice.
+The [random rushes](../docs/internals/lab.md#the-simulator) found another loop. Once many streams trail, the round is short and the link is full of their catching up, so the cap stayed high. Those who are left out now count twice.
 
 A stream's bytes beyond four usual updates no longer count, so a few watchers of a crowd cannot lower the cap. Counting only the streams of citizens who act was weighed, but one citizen can act through many connections.
 

@@ -1,7 +1,7 @@
 # Censorship, and what a leader may name
 
 **Decision.** Witnesses tell each other the digest of every batch that they hold, and fetch whatever a third claim. A voter that misses a batch in a cut still votes for the cut, and complains.
-A leader names only what it could pass on. [The protocol](../docs/witnesses/lanes.md) has the rules and the argument.
+A leader names only what it could pass on. [The protocol](../docs/internals/lanes.md) has the rules and the argument.
 
 **The problem.** At 7101467 a witness reported one tip for each lane, and a voter *refused* a cut that left out what a quorum seemed to hold. A lane's owner could make that seem so to the voters and not to the leader, with a long chain
 or with a fork. Every honest leader was then refused, for as long as the owner liked. One cheat of seven made a tick take 6.8 s, and two that forked halted the world (7f88697). The review's scripts found it.

@@ -4,7 +4,7 @@
 
 Every figure and every "promise kept" comes from here, so the lab's own errors must lean towards a worse result,
 never a better one. And it must be cheap: 40,000 bots share a machine with the witnesses, and on many machines a run's
-full records are too large to gather. [docs/lab.md](../docs/lab.md) says what it does; this says why.
+full records are too large to gather. [docs/internals/lab.md](../docs/internals/lab.md) says what it does; this says why.
 
 ## Bots
 

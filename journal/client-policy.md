@@ -3,7 +3,7 @@
 **Decision.** Retrying and changing witness is one state machine in whole numbers, with traces that all three clients must repeat. Each reason for a connection has its own exponential backoff.
 **Reason.** Three hand-kept copies had drifted apart. Their one budget of connections was too small after a halt, and was bypassed in an overload.
 **Cost.** It is no shorter: the fault stories pin nearly every old rule, and the line, spreading and couriers are new. A halt beside dead witnesses costs a player up to 18 attempts where it cost 13.
-[client-policy.md](../docs/client-policy.md) has the rules. They replace the budget of [control-loop.md](control-loop.md). Five of the seven backoffs have since become [one budget](one-budget.md) again.
+[client-policy.md](../docs/reference/client-policy.md) has the rules. They replace the budget of [control-loop.md](control-loop.md). Five of the seven backoffs have since become [one budget](one-budget.md) again.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** Every connection that trouble causes is paid for from one token bucket, and every copy of an action from the client's credit. A rival that brings nothing is kept until the next
 can be paid for. A witness may tie with a rival twice, and gets slack only for what it delivered itself. A swallowed action goes to two new witnesses at once.
 **Reason.** While trouble lasts and any witness answers, a player opens at most 8 connections and then one in 12 s, whatever the witnesses do. Before, that followed from no single rule, only from a backoff table, patience and opinions together.
-[client-policy.md](../docs/client-policy.md) has the rules. They replace those for moving in [recovery.md](recovery.md). Those for slack and blame have since been replaced: see [patience.md](patience.md).
+[client-policy.md](../docs/reference/client-policy.md) has the rules. They replace those for moving in [recovery.md](recovery.md). Those for slack and blame have since been replaced: see [patience.md](patience.md).
 **Neither `box-pause` nor `box-cheats` has been shown to meet its limits with this.** See "On real processes".
 
 ## What was traced

@@ -2,7 +2,7 @@
 
 **Decision.** A new world has the corrected counting in its first state. An older world gets it by itself, in the tick after its last seat has said in a pledge that its build has it.
 Five bugs needed a change of what a tick computes, and the histories of 93ed34e and d66bea8a must still replay bit for bit. Old builds record a pledge exactly as new ones do,
-so no build disagrees with another before the switch, and no seat has an old build after it. [docs/counting.md](../docs/counting.md) has the rules. The switch has since become the first of [the upgrades](upgrades.md).
+so no build disagrees with another before the switch, and no seat has an old build after it. [docs/reference/counting.md](../docs/reference/counting.md) has the rules. The switch has since become the first of [the upgrades](upgrades.md).
 
 ## The options
 

@@ -1,7 +1,7 @@
 # Hunting nondeterminism
 
 **Problem.** At 64 witnesses and 30,000 actions a second, a divergence of one in a billion comes within a day. No single method
-finds those, so there are four. [docs/incidents.md](../docs/incidents.md) ties them to other networks' outages.
+finds those, so there are four. [docs/internals/incidents.md](../docs/internals/incidents.md) ties them to other networks' outages.
 
 ## 1. Lints
 

@@ -46,7 +46,7 @@ Two earlier runs got only 4 cores' time of the 8, probably beside other work, an
 
 ## Overload
 
-[gateway.md](../docs/gateway.md#overload) has the rules. In a model on a pretend clock (`gateway/tests/places.rs`), twice what a gateway bears leaves 90% of that on time in every tick, by processor or by link. Three first forms failed:
+[gateway.md](../docs/internals/gateway.md#overload) has the rules. In a model on a pretend clock (`gateway/tests/places.rs`), twice what a gateway bears leaves 90% of that on time in every tick, by processor or by link. Three first forms failed:
 
 - **Sending the newest away is not enough.** Those who stayed were behind by then, and with 5% of slack only 832 of 2,000 were on time six ticks later. Streams beyond what a round has proved now come last.
 - **A share of the link is not enough.** A round has nothing queued while it writes, so by reading, a long answer could get between any two of its pieces. Its turn is now kept for 2 ms.

@@ -1,6 +1,6 @@
 # Excuses
 
-**Decision.** The checker grants only the excuses that [docs/lab.md](../docs/lab.md#excuses) lists, and counts each in every report. An overdue recovery
+**Decision.** The checker grants only the excuses that [docs/internals/lab.md](../docs/internals/lab.md#excuses) lists, and counts each in every report. An overdue recovery
 or a panic fails every command. Seeds excuse late ticks only on links over 300 ms, and by 1 s for each spoiled term late in a row.
 **Reason.** An outside review found 14 excuses, several of them unwritten, and one hid the first step of a fork. An excuse that is counted shows when it
 grows, and one that is listed can be argued with.

@@ -1,7 +1,7 @@
 # A full world queues
 
 **Decision.** Only a hello asks for a place. A newcomer at a full gateway gets a turn in a line that holds no connections, and a player who resumes passes that line into a reserve.
-Nobody loses a place to a newcomer, unless its network holds far more than the newcomer's. [gateway.md](../docs/gateway.md#a-full-gateway) has the rules.
+Nobody loses a place to a newcomer, unless its network holds far more than the newcomer's. [gateway.md](../docs/internals/gateway.md#a-full-gateway) has the rules.
 **Reason.** Equal shares by network are right for a rate and wrong for a place. Under them every new connection threw out a player who shared an address, and that player came straight back.
 The price is that a few hundred networks can now hold all places of a gateway, where it took 18,000.
 

@@ -41,7 +41,7 @@ The library still reads the WebSocket. Replies go past it in one vectored write,
 
 - **Displacing within a full address.** It would let a newcomer in beside a script that holds the address's 1,000 connections, and would let that script throw out those who are playing.
 - **A goodbye in the middle of an update.** The protocol has no place for one, and its reader is not reading.
-- **Counting what the kernel has sent and nobody has acknowledged.** It is capped for each stream, and not in all. The [threat model](../docs/threat-model.md) has this and the other limits.
+- **Counting what the kernel has sent and nobody has acknowledged.** It is capped for each stream, and not in all. The [threat model](../docs/internals/threat-model.md) has this and the other limits.
 
 ## Under attack
 

@@ -2,7 +2,7 @@
 
 **Decision.** A newcomer's gift is bound: it can be banked, crafted or used up, but neither it nor what is made of it reaches another citizen or pays for land. A plot costs earned coins, is kept with earned materials, and comes free when
 those run out, with its house packed up for its owner. Goods pass between citizens only by an offer that the other accepts by repeating its terms. A swarm then gets nothing from joining itself,
-and no citizen can write to another's record uninvited. [The threat model](../docs/threat-model.md#a-swarm-of-citizens) says what a swarm that plays can still do.
+and no citizen can write to another's record uninvited. [The threat model](../docs/internals/threat-model.md#a-swarm-of-citizens) says what a swarm that plays can still do.
 
 **The problem.** A script took 18,997 of 24,950 free plots in 6 s with the gift alone, and no verb ever freed one. In `a_swarm_pools_no_gift_through_the_market_the_bank_or_crafting`, at 1659f2b, 40 fresh citizens moved 1,120 coins and 40 planks
 into one bag. Now they move nothing, and claim no plot.

@@ -49,7 +49,7 @@ A quorum's reports in an epoch that had not begun let a restarted witness serve.
 
 ## What remains
 
-- **A small past committee stays a weak point.** Three of four founders' keys can sign a second chain for ever, which [stops clients](../docs/threat-model.md#old-keys), although the world of 64 bears 21 cheats.
+- **A small past committee stays a weak point.** Three of four founders' keys can sign a second chain for ever, which [stops clients](../docs/internals/threat-model.md#old-keys), although the world of 64 bears 21 cheats.
   That is the price of trusting the founding record alone. Founders should change and erase their keys after a growth.
 - After a large growth, [lookups and logins wait](bugs/logins-wait-at-a-growth.md) until rebooted newcomers have rejoined.
 - Each newcomer logs once that the world is halted, at a switch that is on time.

@@ -66,7 +66,7 @@ Its first run failed at the very end: a log folder holds no chain, and `verify` 
 
 ## What remains
 
-- [Old keys](../docs/threat-model.md#old-keys) can deceive a new client and stop any other.
+- [Old keys](../docs/internals/threat-model.md#old-keys) can deceive a new client and stop any other.
 - A follower whose source is not ready tries the newcomers' URLs in its place. At first it did so only if the source did not answer, but a retired witness answers until it is stopped.
   A sole source that claims to be ready and serves nothing is still not replaced.
 - A witness recommends the URLs of its address list as it was at its start, so departed ones stay among them until a restart.

@@ -2,7 +2,7 @@
 
 A saved tick must never disappear, though any disk may. At peak a tick is over 2 MB, so a day is over 300 GB, while
 the log's disk has about 9 GB to spare. After a day's halt the same code gets 144,000 ticks of 270 bytes as fast as they can
-be signed. [docs/history.md](../docs/history.md) has the result. All figures are from one 32-core machine that was shared
+be signed. [docs/reference/history.md](../docs/reference/history.md) has the result. All figures are from one 32-core machine that was shared
 with builds and other trials (load average 100 to 180), so times are pessimistic and good to about a factor of two.
 
 ## One kind of damage

@@ -1,6 +1,6 @@
 # Hostile players
 
-**Decision.** Each known attack by players is a lab command, [`hollowmere-lab attack`](../docs/lab.md#hostile-players), that runs against the shipped program with its default
+**Decision.** Each known attack by players is a lab command, [`hollowmere-lab attack`](../docs/internals/lab.md#hostile-players), that runs against the shipped program with its default
 parameters and limits, while 300 shipped clients play. An attack is defined by its aim, and its means are rewritten against each new defence by somebody who wrote none of it.
 **Reason.** Trials lifted the gateway's limits for their bots, so they never met what one laptop with free keys could do. And an attack that stays as it was first written only proves
 that one script was stopped. On c797413, 7 of the 11 attacks are withstood. Three grew every witness by more than 1 GB, which [has been mended since](memory.md), and one missed the wait once.

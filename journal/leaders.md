@@ -2,7 +2,7 @@
 
 **Decision.** The engine's only leader is a ghost that each witness plays for itself, and our own pacemaker decides whose proposal the ghost repeats. After a failed term every witness
 bids. The heir's bid wins at once, and otherwise the lowest lot. Each tick has deadlines, counted in measured hops from its boundary.
-[The protocol](../docs/witnesses/ordering.md) has the rules and the argument.
+[The protocol](../docs/internals/ordering.md) has the rules and the argument.
 
 **The problem.** At 7101467 the engine chose leaders in a fixed order, and had to wait for each in turn. So failures added up: 21 dead leaders in a row took 3.4 s, 21 mute ones 9.8 s and 21 spoilers 17.9 s.
 Its timeouts were for a view and not for a tick, so a leader could stay just inside them for ever. To lengthen them we slowed the engine's clock, by [rules](ordering-engine.md#a-halt-is-not-a-slow-network)

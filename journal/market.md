@@ -2,7 +2,7 @@
 
 **Decision.** Each good clears once a tick, at one price, and equals share in proportion to their amounts. An order is stored in its owner's record, which has room for 8. Orders that wait at one limit share a pool, and a book
 lists only prices, of which there are 200. A clearing touches pools and never their members, who collect with an action of their own. So nobody is evicted or shut out, order and splitting count for nothing,
-and the cost of a trade does not depend on how many orders wait. [The rules](../docs/rules.md#the-market) have every step.
+and the cost of a trade does not depend on how many orders wait. [The rules](../docs/reference/rules.md#the-market) have every step.
 
 **The problem.** A book was one entity with 32 orders a side, matched action by action, and a full side gave its worst order back. [We had argued](lazy-rules.md) that junk could push out only one better order. That was true, and beside the point:
 *better* orders push out all the others, and can then be cancelled for nothing. `crates/rules/tests/rules/attacks.rs` has the attacks, and this is what they gave at 1659f2b and give now:

@@ -3,7 +3,7 @@
 **Decision.** A vote names a module by its hash. The voters' witnesses then take turns to upload it into the state as a chain of small actions, and the amendment is adopted with the last one.
 A founding module lies in the first state, and is uploaded all the same. A vote for native rules names its build.
 **Reason.** Votes named only a number, so two builds of "version 2" shared a quorum and halted a world. And every patch needed 64 installations.
-**Result.** Whoever has a state or the history has the rules, with no new protocol. [docs/amendments.md](../docs/amendments.md) is the specification, and [wasm.md](wasm.md) has the sandbox.
+**Result.** Whoever has a state or the history has the rules, with no new protocol. [docs/reference/amendments.md](../docs/reference/amendments.md) is the specification, and [wasm.md](wasm.md) has the sandbox.
 
 ## Who uploads
 

@@ -5,7 +5,7 @@ The thresholds and the number of probes have [since changed](cheats-under-load.m
 **Decision.** A client logs in at a random witness, as before, and searches while it plays: one probe at a time, in its own random order, until its witness answers a ping within 60 ms
 or it has probed 16. It moves to a witness that is over 30 ms nearer once that has also kept up with a tick. After trouble it tries the nearest that it knows, once, and never seeks the one that it left.
 **Reason.** On a map of seven regions a random witness costs 200 ms of the median wait, and 160 ms at the 99th percentile. Stopping at the first near witness gains as much as measuring all 64,
-for a ninth of the connections, and it leaves a witness nothing to gain by being nearer than its neighbours. The rules are in [client-policy.md](../docs/client-policy.md#near-and-uncrowded-witnesses).
+for a ninth of the connections, and it leaves a witness nothing to gain by being nearer than its neighbours. The rules are in [client-policy.md](../docs/reference/client-policy.md#near-and-uncrowded-witnesses).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** While its witness talks, a client pays every connection from one budget. `busy` is no miss: a door that gives the player a share is kept, and one that lets nothing through is left. In a standing refusal only the newest actions are sent.
 **Reason.** Each refusal counted as two misses, so most players moved in an overload, and the oldest actions were sent first. Both made work out of lateness.
 **Cost.** A cheat that rations a player keeps it for 24 to 48 s, where it was left within seconds. A door that refuses all is left up to two ticks later.
-[client-policy.md](../docs/client-policy.md) has the rules.
+[client-policy.md](../docs/reference/client-policy.md) has the rules.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 An action then takes 76 of its 131 bytes, and the link is what runs out first at high loads.
 The receiver rebuilds the signed bytes, so logs, digests and every rule of ordering stay as they were.
 A dictionary needs no state, so a witness that is behind unpacks like any other, and no player can make a batch unreadable.
-[The protocol](../docs/witnesses/lanes.md#packed-batches) has the rules.
+[The protocol](../docs/internals/lanes.md#packed-batches) has the rules.
 
 **The problem.** Each action is sent 63 times. At 75,000 a second the busiest of 64 uneven lanes would send 340 Mbit/s, of a link of 500.
 

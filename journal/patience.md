@@ -3,7 +3,7 @@
 **Decision.** An action may always miss one tick. Beyond that a client works like TCP's timeout: late receipts lengthen its *slack*, each blame doubles it, and it fades once nothing is late.
 No slack excuses 7 ticks without a receipt, or 33 ticks of lateness. After a refusal, the rate of sending does not grow while actions still miss their ticks.
 **Reason.** A slow leader makes every lane miss a tick, and no honest witness can prevent that. The old rule blamed the first miss, so players moved just when the world was short of time.
-**The price** is one more tick at a censor. [client-policy.md](../docs/client-policy.md) has the rules, which replace those for slack and blame in [control-loop.md](control-loop.md).
+**The price** is one more tick at a censor. [client-policy.md](../docs/reference/client-policy.md) has the rules, which replace those for slack and blame in [control-loop.md](control-loop.md).
 
 ## The problem
 

@@ -15,7 +15,7 @@ A minute of the target has 4.5 million actions. Of 500 Mbit/s, about 52 MB/s are
 | The inputs | 131 | 11.3 | |
 | **The inputs, packed** | about 110 | 9.5 | built |
 | The same without the keys that the state holds | 77 | 6.7 | needs the state in the fetch, and a second request for each new key |
-| The state's difference, and the records that [passing](../docs/witnesses/signing.md#passing-a-tick) needs | about 250 | 22 | from 242 MB for a minute of the peak |
+| The state's difference, and the records that [passing](../docs/internals/signing.md#passing-a-tick) needs | about 250 | 22 | from 242 MB for a minute of the peak |
 | Without signatures either | 13 | 1.1 | see below |
 
 First reports and requests add 1.5 s. Executing takes 13.5 s of processor time at 3 µs an action, which overlaps with the fetch.

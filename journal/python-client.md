@@ -1,6 +1,6 @@
 # The Python client
 
-**Decision.** The Python client is written in Python from `docs/protocol.md`, on arkworks, libsodium and BLAKE3. Each connection has a verifier of its own,
+**Decision.** The Python client is written in Python from `docs/reference/protocol.md`, on arkworks, libsodium and BLAKE3. Each connection has a verifier of its own,
 and after a gap the fates of waiting actions are proved over HTTP. It leaves out the search for a near witness, hedging and recall.
 **Reason.** One wheel then runs everywhere, a reader can check it against the specification, and it is a third test of that specification.
 What it leaves out costs time in rare cases, and never a right answer.

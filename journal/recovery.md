@@ -4,7 +4,7 @@
 An action is tried for 20 ticks, and new actions go before old ones. A client spends credit to send, and moves only on evidence.
 **Reason.** Every queue in which a player could be stuck now has a bound that does not depend on how long the trouble lasted: 16 ticks of
 stream, 12 s of backlog, and one second connection in 6.5 s once the world has shown itself to be slow.
-[client-policy.md](../docs/client-policy.md) has the rules. Those for moving have since been replaced: see [control-loop.md](control-loop.md), which also traces the misses below.
+[client-policy.md](../docs/reference/client-policy.md) has the rules. Those for moving have since been replaced: see [control-loop.md](control-loop.md), which also traces the misses below.
 
 ## The problem
 

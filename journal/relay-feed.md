@@ -3,7 +3,7 @@
 **Decision.** A relay holds all scenes, and an *extract* of the entities that its streams follow. It asks for each tick with the whole list of ids, and the witness keeps nothing between requests. The relay's gateway is the witness's, behind `Feed` and `Upstream`.
 **Reason.** Only a node with the whole state could serve a player, so 64 volunteers' links set the audience. A certified scene can be checked whoever delivers it.
 For 12,000 players in a world with a million online, the feed is 4.1 MB a tick, where their updates take about 40.
-**The price:** two more machines for each seat, and a round trip for a login, a changed page and every lookup. [docs/relay-feed.md](../docs/relay-feed.md) has the protocol.
+**The price:** two more machines for each seat, and a round trip for a login, a changed page and every lookup. [docs/internals/relay-feed.md](../docs/internals/relay-feed.md) has the protocol.
 
 ## What a prototype had settled
 
@@ -33,7 +33,7 @@ None of the options on the right was built.
 
 ## Figures
 
-[The manual](../docs/relay-feed.md#costs) has the costs of the feed. The smallest world's were run three times: 469, 464 and 466 kB; 15, 15 and 16 ms at the witness; 11, 17 and 16 ms at the relay.
+[The manual](../docs/internals/relay-feed.md#costs) has the costs of the feed. The smallest world's were run three times: 469, 464 and 466 kB; 15, 15 and 16 ms at the witness; 11, 17 and 16 ms at the relay.
 The largest was run once more before, with 14 ticks in memory in place of 7, and one thread at the witness: 88 ms there, 66 ms at the relay, and 2,140 MB.
 
 The feed is larger than the prototype's, for three reasons that were not measured apart. It proves for every idle player that it has no receipt, which the prototype put at 0.9 MB. It lists all changed entities. And it sends each receipt's key.

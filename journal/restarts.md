@@ -1,7 +1,7 @@
 # A restart no longer guesses whether its disk was restored
 
 **Decision.** A witness is sure, vouched, unsure or lost, by one pure function of the evidence. An unsure one signs only what more than a third, all sure, have signed.
-Nothing on the disk and no number of answers raises a standing: only the nonce, the mark in memory, or an operator's word does. [docs/restarts.md](../docs/restarts.md) has the rules.
+Nothing on the disk and no number of answers raises a standing: only the nonce, the mark in memory, or an operator's word does. [docs/internals/restarts.md](../docs/internals/restarts.md) has the rules.
 **Reason.** A restored image cannot be told from a power cut, so any rule that resumes unattended after every power cut also forks after some restore.
 The price is that operators vouch after a power cut everywhere, unless they have given a standing word.
 

@@ -3,7 +3,7 @@
 **Decision.** A tick's dice and its order of citizens follow from a hash of its **seed**: its leader's BLS signature of the tick's number. The cut carries it, voters check it, and it stays in the tick's inputs.
 **Reason.** Execution starts at the proposal, so the seed must come with the proposal if no hop is to be added. A BLS signature is the one thing that only the leader knows and yet cannot choose.
 **The price** is a signature for the leader and a pairing for each voter, [0.2 and about 1 ms](signatures.md#certificates-one-bls-aggregate), and 50 bytes a tick. A cut that closes two ticks or more costs twice that.
-**What it does not solve:** [a cheating leader foresees its own term](../docs/threat-model.md#no-player-can-foresee-a-roll-or-the-order-in-a-tick).
+**What it does not solve:** [a cheating leader foresees its own term](../docs/internals/threat-model.md#no-player-can-foresee-a-roll-or-the-order-in-a-tick).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** Old chapters are Reed-Solomon coded, so that any quarter of the seats restore them, and each seat keeps one fragment.
 One rule decides every deletion: no pledge may name the copy, and the pledges in a certified state must outlast 21 cheats and 14 more seats.
 **Reason.** At 139 TB a year no volunteer would take a seat. With one rule there is one safety argument, which a model checker can test on the shipped function.
-[docs/shared-history.md](../docs/shared-history.md) is the manual.
+[docs/reference/shared-history.md](../docs/reference/shared-history.md) is the manual.
 
 ## The problem
 

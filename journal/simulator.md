@@ -4,7 +4,7 @@
 
 The faults that matter overlap: a disk fills while a peer asks for history, the power fails between showing a tick and
 writing it down. A trial with real processes takes a minute and a quiet machine, and cannot be repeated. We needed
-thousands of such runs, each repeatable, of the code that ships. [docs/lab.md](../docs/lab.md) says how to use it, and
+thousands of such runs, each repeatable, of the code that ships. [docs/internals/lab.md](../docs/internals/lab.md) says how to use it, and
 [simulator-bugs.md](simulator-bugs.md) what it found.
 
 ## Decisions
@@ -58,7 +58,7 @@ if one disk rotted. Now it looks at every shown tick, in the log or the archive,
 Its exemption for what a killed process wrote is sound: a real start syncs the log's files before it reads them, and the exemption covers only what the process found at its start.
 
 The stricter check found **a real bug** in seed 749. A witness downloaded tick 11, lost power and then showed tick 11, whose record was a hole in its history, against
-[docs/history.md](../docs/history.md). The tick was true and the peers had it. A start now shows its state's tick only if that is the newest in its history.
+[docs/reference/history.md](../docs/reference/history.md). The tick was true and the peers had it. A start now shows its state's tick only if that is the newest in its history.
 
 **The `restart` fuzzer's forged checksums** did not fit the logs of lanes and promises, which also cover an entry's place, and in the lanes a secret. A test now compares them with what a witness writes.
 That alone found nothing in 3,000 runs. Once each edit picked an entry, about 1,000 runs found **a real bug** twice: a false offset in the journal of votes, under a good checksum, asked for
@@ -69,7 +69,7 @@ After all this, the 966 seeds up to 1,000 with at most 16 witnesses pass, and so
 ## What work costs
 
 Ten thousand seeds had passed while real players took 44 s to come back from a halt of 20 s. Serving them cost nothing here, and no seed asked whether they were back.
-Now [`costs.rs`](../crates/lab/src/sim/costs.rs) charges simulated time to four queues on each machine, and [a seed fails](../docs/lab.md#the-simulator) if its players are not back 10 s after a heal.
+Now [`costs.rs`](../crates/lab/src/sim/costs.rs) charges simulated time to four queues on each machine, and [a seed fails](../docs/internals/lab.md#the-simulator) if its players are not back 10 s after a heal.
 
 | Charge | Time | From |
 | --- | --- | --- |

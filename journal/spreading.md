@@ -2,7 +2,7 @@
 
 **Decision.** A gateway whose lane demands over 1.4 times the median lane asks just enough of its players to move. It names no other witness. Besides, its places follow from its link and cores.
 **Reason.** At `gateway_skew = 0.5` the busiest of 64 witnesses has 4.4 times its share, and its link runs out. The demands are in every final cut, so comparing them needs no new message,
-and a third of liars cannot move their median beyond an honest lane's. A witness can only send players away, so lying draws none. [gateway.md](../docs/gateway.md#spreading) has the rules.
+and a third of liars cannot move their median beyond an honest lane's. A witness can only send players away, so lying draws none. [gateway.md](../docs/internals/gateway.md#spreading) has the rules.
 
 ## The options
 

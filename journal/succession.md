@@ -3,7 +3,7 @@
 **Decision.** Each epoch is a small founding, with its own engine, log, lanes, roll call and table of peers. Its first cut follows from the hand-over alone, so it starts 200 ticks early and runs beside the old one.
 **Reason.** Every argument that the protocol already has then holds unchanged within an epoch, and only three facts cross between two: whether the log is whole, that the last tick is final, and that it is saved.
 Nothing has to be set up at the switch, so no tick is late, and a bare quorum that includes the newcomer is enough.
-[witness-protocol.md](../docs/witnesses/hand-overs.md) has the rules and the argument, and [hand-over-chain](hand-over-chain.md) the side of clients.
+[witness-protocol.md](../docs/internals/hand-overs.md) has the rules and the argument, and [hand-over-chain](hand-over-chain.md) the side of clients.
 
 ## The problem
 
@@ -102,7 +102,7 @@ So only the direct test guards it. The tests show each cause, and the halts and 
 
 ## What the simulator and the trials found
 
-These tests were written from the design, by somebody who did not write the rule. [The lab's guide](../docs/lab.md#seats-that-change-hands) says how the faults are done.
+These tests were written from the design, by somebody who did not write the rule. [The lab's guide](../docs/internals/lab.md#seats-that-change-hands) says how the faults are done.
 
 Each row of the review's table passed at the first try, and so did 84 stories of a fault at a stage, and a third cheating in each of 16 ways. **No story found a bug, and nothing forked.**
 Seeds and one trial found six. The stories had one fault each and a light load, and judged little of what players felt.

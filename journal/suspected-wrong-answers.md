@@ -44,7 +44,7 @@ Independent tests of d66bea8a left leads that they had read in the code or seen 
 
 ## True, and beyond any client
 
-The [threat model](../docs/threat-model.md) states these.
+The [threat model](../docs/internals/threat-model.md) states these.
 
 | Residue | Why it stays |
 | --- | --- |

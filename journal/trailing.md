@@ -1,7 +1,7 @@
 # Streams trail a full link
 
 **Decision.** A stream that the link cannot carry leaves the rounds, and queues for all that it lacks as one sum. Meanwhile it gets each tick seven ticks late, without surroundings.
-Only too many streams make a gateway send any away, and heavy ones count as several in that. [gateway.md](../docs/gateway.md#overload) has the rules.
+Only too many streams make a gateway send any away, and heavy ones count as several in that. [gateway.md](../docs/internals/gateway.md#overload) has the rules.
 **Reason.** Every client already takes a tick of that age without surroundings, and such an update is short however large the crowd is.
 So nobody skips a tick, every action gets its receipt, and being behind no longer makes a stream dearer. An overloaded processor is still handled badly.
 

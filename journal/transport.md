@@ -2,7 +2,7 @@
 
 **Decision.** Links between witnesses are QUIC (`quinn-proto`), with a congestion window of our own that rests wide open, three streams, and Reed-Solomon parity below QUIC.
 TCP with Linux's defaults could not carry one lane at 0.3% loss, and the world stopped. The window alone ends that collapse, but leaves 1% of the batches a round trip late.
-Parity removes that tail for 13 to 25% more bytes at 0.3% loss, where repeating every packet costs 100%. [docs/network.md](../docs/network.md) describes what ships.
+Parity removes that tail for 13 to 25% more bytes at 0.3% loss, where repeating every packet costs 100%. [docs/internals/network.md](../docs/internals/network.md) describes what ships.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The forks and losses that no witness can prevent
 
-**Decision.** The cases below are [assumptions](../docs/assumptions.md), each with a test that its bound is exact. Only rules that agree by chance stay an open bug.
+**Decision.** The cases below are [assumptions](../docs/reference/assumptions.md), each with a test that its bound is exact. Only rules that agree by chance stay an open bug.
 **Reason.** In each, the witnesses see exactly what they would see after a harmless fault, from which the world must resume. A rule that stopped the one would stop the other for good.
 What can be done is done: [any certificate that survives](known-certificates.md) on a witness's disks, or that it is shown, binds that witness, and the simulator checks this.
 

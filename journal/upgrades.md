@@ -2,7 +2,7 @@
 
 **Decision.** Such changes are numbered, and a world takes them in order. A seat pledges to the world's next one if its build has it, and the upgrade begins in the tick after the last seat's pledge.
 **Reason.** [The switch of counting](counting.md) already worked so, but with a mark, a record, a link version, a folder format and a task of its own. Each later change would have needed all of those again.
-Every one of its bytes turned out to be the case `n = 1` of a general rule, so no stored hash changes. [docs/upgrades.md](../docs/upgrades.md) has the rule.
+Every one of its bytes turned out to be the case `n = 1` of a general rule, so no stored hash changes. [docs/reference/upgrades.md](../docs/reference/upgrades.md) has the rule.
 **What it does not solve:** a follower of 6df7ebea cannot be made to stop.
 
 ## The options

@@ -3,7 +3,7 @@
 **Decision.** A witness times its own uplink's queue one way, by stamps that go with its votes and batches, and takes the median peer.
 A wait and the bytes that were sent before it give the link's rate in one step. Players are paced just below that, after votes and batches.
 On a link of 12 Mbit/s that was declared as 40, this alone raised goodput from under 600 to 2,991 of 3,000 actions a second.
-[docs/network.md](../docs/network.md#sharing-the-uplink-with-players) has the rules.
+[docs/internals/network.md](../docs/internals/network.md#sharing-the-uplink-with-players) has the rules.
 
 ## The problem
 

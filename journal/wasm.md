@@ -6,7 +6,7 @@ Each action has fuel of its own that no flood can take, and one that needs more 
 **Result.** Hollowmere gives the same hashes as a module. A tick in memory takes 1.26 to 1.43 times the processor time. The worst flood found takes 2.2 s of processor time, and 0.9 to 1.1 s on three busy cores.
 [module-votes.md](module-votes.md) says how a world gets one, and [game-kit.md](game-kit.md) how a game is built and what a whole witness pays.
 
-[docs/modules.md](../docs/modules.md) is the specification. `crates/sandbox/examples/modules.rs` repeats every figure but the prototype's.
+[docs/reference/modules.md](../docs/reference/modules.md) is the specification. `crates/sandbox/examples/modules.rs` repeats every figure but the prototype's.
 All are from 3 virtual EPYC cores of a machine with a load of 40 to 160, which has no instruction counters. So only ratios within one run mean much.
 
 ## Isolation

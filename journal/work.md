@@ -3,7 +3,7 @@
 **Decision.** Every action counts for 1 to 8 units, which its verb's tag states, and a tick holds at most 96,000 on 4 cores ([now 104,000](capacity.md#the-cap-and-64-lanes)). Each lane's owner says in its batches how much it wants, and which cap it can bear.
 The next cut's cap is the median, and the shares are filled from the smallest demand up. So a door knows its share before it admits, and voters agree on it without having executed anything.
 Work that is counted only after it was admitted comes too late, and a door that holds back by itself only feeds the cheats.
-[The protocol](../docs/witnesses/capacity.md) has the rules and the argument.
+[The protocol](../docs/internals/capacity.md) has the rules and the argument.
 
 **The problem.** At f1e431d the only hard bound was a quota for each lane: 816,000 actions a tick in all, where 4 cores manage about 50,000. 21 cheats alone could legally add 268,000.
 [The throttle](overload.md#the-throttle-swung-and-execution-starved) saw an overload four ticks after the doors had admitted it, and `mid-step` had 9 late ticks.

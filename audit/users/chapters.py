@@ -1,4 +1,4 @@
-"""Sixteen seats that share their history as in docs/shared-history.md, with chapters of 12 s and days of 18 s, and lose it."""
+"""Sixteen seats that share their history as in docs/reference/shared-history.md, with chapters of 12 s and days of 18 s, and lose it."""
 
 import asyncio
 import shutil

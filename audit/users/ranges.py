@@ -1,4 +1,4 @@
-"""An auditor who replays from archived states, as in docs/history.md."""
+"""An auditor who replays from archived states, as in docs/reference/history.md."""
 
 import re
 import shutil

@@ -8,7 +8,7 @@ deposit, called that deposit `pending`, and refused valid actions as `too_early`
 **Cause.** A node counted as current until it learned of a later tick, and silence looks like a halt. A first fix gave each node a lease of 2 s, which left three holes.
 The node was still wrong for those 2 s, or after waking with both clocks stopped. A follower with few sources took one source's word if its own clock agreed. And a follower counted grants by URL, so a successor with two URLs gave two.
 
-**Fix.** A witness asks its peers for the newest tick that they have signed ([the rules](../../docs/witnesses/lease.md)). The newest tick, entities, scenes, `pending`, `ready`, `/ready`, a new stream's first tick
+**Fix.** A witness asks its peers for the newest tick that they have signed ([the rules](../../docs/internals/lease.md)). The newest tick, entities, scenes, `pending`, `ready`, `/ready`, a new stream's first tick
 and a refusal that a later tick could undo wait until it has all that a quorum named *after the request came*. Waiting requests share a round, and get `not_ready` after 2 s, or at once without a lease. A log that is [old](S2-old-disks-fork.md) or in doubt answers no probe.
 A follower sends a random challenge. Its source hashes that into the next probe, the witnesses sign their answers, and the follower checks a quorum of distinct keys. No clock and no source's word is trusted.
 Ticks by number, proved fates, admitting actions, and streams that are open or resume wait for nothing. The operator's `/status` and `/metrics` go by the lease alone, and a stream's `Status` names only what the node has.

@@ -2,7 +2,7 @@
 
 **Fixed.** There are [no consents any more](../restarts.md).
 
-**How it showed.** A reader saw that `hollowmere consent --without NAME` ended the wait of [held votes](../../docs/restarts.md#seconding) even where `status` said "to no effect".
+**How it showed.** A reader saw that `hollowmere consent --without NAME` ended the wait of [held votes](../../docs/internals/restarts.md#seconding) even where `status` said "to no effect".
 In a simulation, three restored witnesses of seven then nullified a view that they had voted to finalize, and two cuts became final. Nobody cheated.
 
 **Cause.** The votes were released when the consent arrived, before anything had judged it. Every other use of a consent asks whether it has effect.

@@ -5,7 +5,7 @@
 **How it showed.** In seed 41105, and in its workload under the seed 41100, a bot went from tick 132 to tick 163, and the checker called that a broken promise.
 
 **Cause.** One witness of five was deaf, so the quorum needed the cheat `skip`, which kept the certificates to itself. For 20 s no honest witness had tick 131. The bot was with the honest one that was furthest ahead.
-That one then got 33 certificates at once, and its stream [skipped](../../docs/protocol.md#skipping), as it may after a halt. But the observers had been shown each tick in time at the cheat's own port, so the checker saw no halt.
+That one then got 33 certificates at once, and its stream [skipped](../../docs/reference/protocol.md#skipping), as it may after a halt. But the observers had been shown each tick in time at the cheat's own port, so the checker saw no halt.
 
 **Fix.** A tick also counts as a halt, for this one excuse, if no healthy quorum was connected and only `skip` or `bury` cheats showed it within 2 s.
 

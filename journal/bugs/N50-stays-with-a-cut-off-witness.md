@@ -9,7 +9,7 @@ Earlier trouble could leave none, and the next that doubt may spend was then 24 
 The Rust and Python clients also went by the wall clock alone for when a tick is overdue, so a slow clock kept them there for as long as it was slow.
 
 **Fix.** No earlier trouble decides whether a client without ticks asks around. After 6 s it has the right to three connections since its last tick, whatever its budget and its stay.
-Then it tries every 2 s until a second witness answers, which will bring the next tick unasked, and from there on every 12 s. See "Starved" in [client-policy.md](../../docs/client-policy.md).
+Then it tries every 2 s until a second witness answers, which will bring the next tick unasked, and from there on every 12 s. See "Starved" in [client-policy.md](../../docs/reference/client-policy.md).
 A tick is also overdue by the time since the last one came.
 
 **Cost.** While only one witness answers, its players try another every 2 s, as those of none already did. A line that stalls for 6 s again and again can open three connections each time.

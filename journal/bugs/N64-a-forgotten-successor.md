@@ -15,7 +15,7 @@ A flood of those slows the successor down. If the successor is down, or lacks th
 
 **Attack.** A second reader broke it twice, and mended both. The links open before the log is read, so a caller with an old committee's keys could give a second chain to a witness that had lost only its state folder. Now callers are asked only once both folders are read.
 And a successor taught only up to its own card, since a linked caller calls no more. Now one call teaches the whole chain. If that call breaks off just then, the rest waits for a later successor's.
-By reading only: a stranger holds 16 KB and a handshake's slot for at most the 3 s that it had before, and a caller with the older build is refused as it was. A witness with neither folder believes [old keys](../../docs/threat-model.md#old-keys) as it did over a link.
+By reading only: a stranger holds 16 KB and a handshake's slot for at most the 3 s that it had before, and a caller with the older build is refused as it was. A witness with neither folder believes [old keys](../../docs/internals/threat-model.md#old-keys) as it did over a link.
 
 **Tests.** `a_successors_calls_teach_the_hand_overs_that_lead_to_it` and `a_stranger_teaches_only_what_a_quorum_has_signed` in `crates/network/tests/successors.rs`, with `a_successor_teaches_the_hand_overs_after_its_own_too`. `a_caller_cannot_get_ahead_of_the_chain_in_the_log` in `crates/witness/tests/chain.rs`.
 In both plots the three now reach epoch 1 by themselves. Three lost logs of four still need a consent that names the newest tick, and with that the world resumed in 0.5 s.

@@ -8,7 +8,7 @@ The same happened after a one-way split of 20 s, around a hand-over, and when a 
 
 **Cause.** A certificate, or the state that it names, was taken as proof that some honest witness had the records up to it.
 
-**Fix.** A witness [passes a tick](../../docs/witnesses/signing.md#passing-a-tick) only if its own history holds it, or it knows a certificate 128 ticks later.
+**Fix.** A witness [passes a tick](../../docs/internals/signing.md#passing-a-tick) only if its own history holds it, or it knows a certificate 128 ticks later.
 The replica keeps one tick, `passable`, which bounds both a download and the batches that ordering may drop. A hole in history stops it.
 A witness that downloads, or lacks an amendment's rules, copies the newest records from its peers. A state that is newer than its history is treated as a download's local copy.
 Counting peers who offer a state was tried first. It proves one honest disk at best, and it halted worlds in which only one witness had a recent state.

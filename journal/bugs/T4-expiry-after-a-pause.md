@@ -9,7 +9,7 @@ And a client's own backoff used up an action's life. After a few refusals it sen
 That was so in each case that we traced from `box-cheats` with 16 witnesses, where only `flood` made actions expire. Slow disks beside `stuff` made none expire in three such worlds, so that case is not traced.
 
 **Fix.** A bid is repeated with each vote to nullify. A cut that closes three ticks or more does not count for the brake.
-In all three clients, an action in the second half of its life gets credit, and has its witness blamed, if it is stuck: see "Last call" in [client-policy.md](../../docs/client-policy.md).
+In all three clients, an action in the second half of its life gets credit, and has its witness blamed, if it is stuck: see "Last call" in [client-policy.md](../../docs/reference/client-policy.md).
 To give a last call to every old action left none expired beside flooders, but quadrupled the refusals of a true overload, which then outlasted its cause.
 A login that many witnesses had turned away left too few connections for a run of three flooders, and 11 actions expired. The first tick now fills the budget.
 

@@ -11,8 +11,8 @@
 - A leader named batches that voters lacked, and had to pass them on over the same links.
 - Late ticks made witnesses repeat claims, quorums and probes, 80 to 130 kB/s on a link of 62.
 
-**Fix.** Each link tells its backlog and its pace, and `ordering/src/uplink.rs` queues no more than that allows: [the rules](../../docs/witnesses/capacity.md#when-a-door-admits-less-than-its-share).
-The window's floor [gives way](../../docs/network.md#lost-packets) on a path whose queue keeps overflowing, or is very deep.
+**Fix.** Each link tells its backlog and its pace, and `ordering/src/uplink.rs` queues no more than that allows: [the rules](../../docs/internals/capacity.md#when-a-door-admits-less-than-its-share).
+The window's floor [gives way](../../docs/internals/network.md#lost-packets) on a path whose queue keeps overflowing, or is very deep.
 
 These runs had four seats, real packets, round trips of 200 ms, a queue of 100 ms, and a very busy machine. Each figure is one run.
 

@@ -1,6 +1,6 @@
 # Six flaws of the first QUIC links
 
-**Fixed.** All were found by reading the links against [their promises](../../docs/network.md), and shown on the pretend network. None gave a wrong answer.
+**Fixed.** All were found by reading the links against [their promises](../../docs/internals/network.md), and shown on the pretend network. None gave a wrong answer.
 Three came from trusting what QUIC seems to do by itself.
 
 | How it showed | Cause | Fix | Test |

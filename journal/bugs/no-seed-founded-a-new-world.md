@@ -2,7 +2,7 @@
 
 **Fixed,** in the lab. The product is unchanged. Found by a review of the tests.
 
-**How it showed.** Every new world has [the corrected counting](../../docs/counting.md), but only a few simulated stories had it.
+**How it showed.** Every new world has [the corrected counting](../../docs/reference/counting.md), but only a few simulated stories had it.
 
 **Cause.** Seeds kept the first counting, and with it their course.
 

@@ -1,4 +1,4 @@
-"""Signing an action, and proving how it ended (docs/protocol.md, section 6)."""
+"""Signing an action, and proving how it ended (docs/reference/protocol.md, section 6)."""
 
 import secrets
 from dataclasses import dataclass

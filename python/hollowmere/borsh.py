@@ -1,4 +1,4 @@
-"""Borsh (docs/protocol.md, section 1), driven by type annotations, so that a layout reads like its specification."""
+"""Borsh (docs/reference/protocol.md, section 1), driven by type annotations, so layouts read as specified."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, fields

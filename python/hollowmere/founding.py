@@ -20,7 +20,7 @@ Point = TypeVar("Point", G1Point, G2Point)
 
 
 class TwoChains(Exception):
-    """A quorum has signed two histories. Nothing more can be believed: see docs/threat-model.md, "Old keys"."""
+    """A quorum has signed two histories. Believe nothing more: see docs/internals/threat-model.md, "Old keys"."""
 
 
 class UnknownEpoch(Lie):

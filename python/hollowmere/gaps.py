@@ -1,4 +1,4 @@
-"""Finds the receipts of waiting actions in ticks that the stream skipped (docs/protocol.md, "Skipping"). No I/O.
+"""Finds the receipts of waiting actions in skipped ticks (docs/reference/protocol.md, "Skipping"). No I/O.
 
 Every receipt uses one sequence number. So an action whose number is unused after a gap had no receipt in it, which
 takes no old tick to prove. For the others the witness is asked where they are, in one pass for all of them. If it

@@ -1,4 +1,4 @@
-"""The engine's bytes, under the names that docs/protocol.md gives them."""
+"""The engine's bytes, under the names that docs/reference/protocol.md gives them."""
 
 from typing import Annotated, Literal
 

@@ -1,4 +1,4 @@
-"""Lean scenes (docs/protocol.md, section 7). Expanding proves nothing: its result is verified like any other delta."""
+"""Lean scenes (docs/reference/protocol.md, section 7). An expanded scene is verified like any other delta."""
 
 from collections.abc import Sequence
 from itertools import accumulate

@@ -1,4 +1,4 @@
-"""The entities and pages that one connection names (docs/protocol.md, "Named entities"). No I/O."""
+"""The entities and pages that one connection names (docs/reference/protocol.md, "Named entities"). No I/O."""
 
 import operator
 from collections.abc import Iterable

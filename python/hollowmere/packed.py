@@ -1,4 +1,4 @@
-"""Packed updates (docs/protocol.md, section 7). Unpacking proves nothing: its result is verified like any update."""
+"""Packed updates (docs/reference/protocol.md, section 7). An unpacked update is verified like any other."""
 
 from .borsh import U8, U16, Lie, Reader, check
 from .layouts import (

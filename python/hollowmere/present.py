@@ -1,4 +1,4 @@
-"""Whether a tick may pass for the present (docs/protocol.md, section 9).
+"""Whether a tick may pass for the present (docs/reference/protocol.md, section 9).
 
 A certificate shows only that a tick was the newest once, and our clock may be wrong either way. A quorum's proof needs
 no clock, and we count on from it. Once the proof is old, our clock must agree too, since the world gains on that count

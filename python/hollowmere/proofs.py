@@ -1,4 +1,4 @@
-"""Merkle proofs against a certified header (docs/protocol.md, section 5)."""
+"""Merkle proofs against a certified header (docs/reference/protocol.md, section 5)."""
 
 from .borsh import check, encode
 from .layouts import EMPTY, EntityProof, Header, PageProof, Proof, Receipt, ReceiptsProof, digest, digest_or_empty

@@ -1,4 +1,4 @@
-"""What is visible in an area, and the proof that nothing is left out (docs/protocol.md, section 5)."""
+"""What is visible in an area, and the proof that nothing is left out (docs/reference/protocol.md, section 5)."""
 
 from bisect import bisect_left
 from dataclasses import dataclass, field

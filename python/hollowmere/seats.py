@@ -1,4 +1,4 @@
-"""What a hand-over does to the seats and to the citizens' slots (docs/protocol.md, "Hand-overs")."""
+"""What a hand-over does to the seats and to the citizens' slots (docs/reference/protocol.md, "Hand-overs")."""
 
 from .borsh import check
 from .layouts import AddSeats, AddSlots, Arrival, Card, FoundingRecord, RemoveSeats, SeatChange, SizeChange

@@ -1,4 +1,4 @@
-"""The traces that the Rust client recorded (docs/client-policy.md)."""
+"""The traces that the Rust client recorded (docs/reference/client-policy.md)."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-// A second clearing, which follows "The market" in docs/rules.md step by step, against the vectors of the first.
+// A second clearing, which follows "The market" in docs/reference/rules.md step by step, against the vectors of the first.
 
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";

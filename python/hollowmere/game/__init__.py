@@ -1,4 +1,4 @@
-"""Hollowmere, the game (docs/rules.md). `examples/woodcutter.py` is a whole bot."""
+"""Hollowmere, the game (docs/reference/rules.md). `examples/woodcutter.py` is a whole bot."""
 
 # ruff: noqa: F403
 from ..layouts import AccountOutcome as AccountOutcome

@@ -1,4 +1,4 @@
-"""The ground, and where everything on it is at a given tick (docs/rules.md, "The world")."""
+"""The ground, and where everything on it is at a given tick (docs/reference/rules.md, "The world")."""
 
 from typing import Literal
 

@@ -1,4 +1,4 @@
-"""The game's bytes (docs/rules.md). Each verb, outcome and sight is a class, so that `match` can tell them apart."""
+"""The game's bytes (docs/reference/rules.md). Each verb, outcome and sight is a class, for `match`."""
 
 from collections import Counter
 from collections.abc import Iterable, Mapping

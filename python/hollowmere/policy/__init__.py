@@ -1,4 +1,4 @@
-"""When to connect, to whom, and when to send an action: the state machine of docs/client-policy.md.
+"""When to connect, to whom, and when to send an action: the state machine of docs/reference/client-policy.md.
 
 It mirrors crates/client/src/policy/, and must repeat the traces in vectors/policy.jsonl exactly.
 """

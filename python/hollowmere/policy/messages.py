@@ -37,7 +37,7 @@ class Settings:
 
 
 class Input(NamedTuple):
-    """docs/client-policy.md says which fields each type has."""
+    """docs/reference/client-policy.md says which fields each type has."""
 
     type: InputType
     link: int = 0

@@ -1,4 +1,4 @@
-// Borsh (docs/protocol.md, section 1) as values that can be combined, so that a layout reads like its specification
+// Borsh (docs/reference/protocol.md, section 1) as values that can be combined, so that a layout reads like its specification
 // and its TypeScript type follows from it.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";

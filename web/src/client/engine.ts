@@ -1,4 +1,4 @@
-// The client library for any game: `import … from "hollowmere/engine"`. docs/game-clients.md shows how to use it.
+// The client library for any game: `import … from "hollowmere/engine"`. docs/reference/game-clients.md shows how to use it.
 
 import type { Hex } from "./borsh.ts";
 import { GameClient, type ClientOptions } from "./client.ts";

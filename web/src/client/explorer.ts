@@ -1,4 +1,4 @@
-// Finding an action by its id, and a citizen's past (docs/protocol.md, "Looking back"). An index only says where to
+// Finding an action by its id, and a citizen's past (docs/reference/protocol.md, "Looking back"). An index only says where to
 // look. All that is returned here, but for an index's word on what it covers, was proved by `World.actions`.
 
 import { check, Lie, type Hex } from "./borsh.ts";

@@ -1,4 +1,4 @@
-// Finds the citizen's receipts in ticks that the stream skipped (docs/protocol.md, "Skipping").
+// Finds the citizen's receipts in ticks that the stream skipped (docs/reference/protocol.md, "Skipping").
 //
 // Every receipt uses one sequence number, so the citizen's records on both sides of a gap prove which receipts it
 // holds. The witness is asked where they are. If it passes one over, each tick is asked for by itself. The same is

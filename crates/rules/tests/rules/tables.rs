@@ -1,4 +1,4 @@
-//! The tables make sense, and their copies for the page and for `docs/rules.md` are up to date.
+//! The tables make sense, and their copies for the page and for `docs/reference/rules.md` are up to date.
 //! After a deliberate change, write those again with `UPDATE_VECTORS=1`.
 
 use crate::*;
@@ -97,7 +97,7 @@ fn the_specification_has_the_tables_of_the_rules() {
             text += &format!("| {tag} {name} | {} |\n", cells.join(" | "));
         }
     }
-    pin("docs/rules.md", |old| [old.split(DOCS_MARK).next().unwrap(), DOCS_MARK, &text].concat());
+    pin("docs/reference/rules.md", |old| [old.split(DOCS_MARK).next().unwrap(), DOCS_MARK, &text].concat());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-// What follows from a citizen's account, whatever the game (docs/protocol.md, "Records and accounts").
+// What follows from a citizen's account, whatever the game (docs/reference/protocol.md, "Records and accounts").
 
 import type { Account } from "./records.ts";
 

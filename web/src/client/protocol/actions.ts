@@ -1,4 +1,4 @@
-// Keys, actions and their fate (docs/protocol.md, section 6).
+// Keys, actions and their fate (docs/reference/protocol.md, section 6).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { concatBytes } from "@noble/hashes/utils.js";

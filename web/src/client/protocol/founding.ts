@@ -1,4 +1,4 @@
-// The founding record and the committees and certificates that it vouches for (docs/protocol.md, sections 3 and 4).
+// The founding record and the committees and certificates that it vouches for (docs/reference/protocol.md, sections 3 and 4).
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// docs/protocol.md, section 2.
+// docs/reference/protocol.md, section 2.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { concatBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// Every structure of docs/protocol.md, under the names it has there.
+// Every structure of docs/reference/protocol.md, under the names it has there.
 
 import * as b from "../borsh.ts";
 

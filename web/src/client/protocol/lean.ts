@@ -1,4 +1,4 @@
-// Lean scenes (docs/protocol.md, section 7). Expanding proves nothing: its result is verified like any other delta.
+// Lean scenes (docs/reference/protocol.md, section 7). Expanding proves nothing: its result is verified like any other delta.
 
 import { check } from "../borsh.ts";
 import { eachEntry, ID_BITS, keyOf } from "./trie.ts";

@@ -1,4 +1,4 @@
-// A page of a tick's applied actions (docs/protocol.md, "Looking back").
+// A page of a tick's applied actions (docs/reference/protocol.md, "Looking back").
 
 import * as b from "../borsh.ts";
 import { actionId, receiptsHash } from "./hashes.ts";

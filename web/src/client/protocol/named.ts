@@ -1,4 +1,4 @@
-// The entities and pages that one connection names (docs/protocol.md, "Named entities").
+// The entities and pages that one connection names (docs/reference/protocol.md, "Named entities").
 
 import { check, toHex, type Hex } from "../borsh.ts";
 import { EMPTY, entityHash, pageHash, pagesHash } from "./hashes.ts";

@@ -1,4 +1,4 @@
-// Packed updates (docs/protocol.md, section 7). Unpacking proves nothing: its result is verified like any other update.
+// Packed updates (docs/reference/protocol.md, section 7). Unpacking proves nothing: its result is verified like any other update.
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import * as b from "../borsh.ts";

@@ -1,4 +1,4 @@
-// A proof of the present (docs/protocol.md, section 9).
+// A proof of the present (docs/reference/protocol.md, section 9).
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { concatBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// Proofs against the roots in a certified header (docs/protocol.md, section 5). Each takes the leaf's index from the
+// Proofs against the roots in a certified header (docs/reference/protocol.md, section 5). Each takes the leaf's index from the
 // caller, who knows what it asked for, and returns only what was proved.
 
 import { check, toHex, type Hex } from "../borsh.ts";

@@ -1,4 +1,4 @@
-// A record as the engine lays it out, whatever the game (docs/protocol.md, "Records and accounts").
+// A record as the engine lays it out, whatever the game (docs/reference/protocol.md, "Records and accounts").
 
 import * as b from "../borsh.ts";
 import { Area } from "./layouts.ts";

@@ -1,4 +1,4 @@
-// Scenes, their deltas and the rule for crowds (docs/protocol.md, section 5).
+// Scenes, their deltas and the rule for crowds (docs/reference/protocol.md, section 5).
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { check } from "../borsh.ts";

@@ -1,4 +1,4 @@
-// What a hand-over does to the seats and to the citizens' slots (docs/protocol.md, "Hand-overs").
+// What a hand-over does to the seats and to the citizens' slots (docs/reference/protocol.md, "Hand-overs").
 
 import { check, decode, u16 } from "../borsh.ts";
 import { NO_SEAT, SeatChange, SizeChange, type Card, type FoundingRecord } from "./layouts.ts";

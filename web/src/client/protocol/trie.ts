@@ -1,4 +1,4 @@
-// A scene's entries as a persistent hash trie (docs/protocol.md, section 5). A change copies and hashes only its leaf
+// A scene's entries as a persistent hash trie (docs/reference/protocol.md, section 5). A change copies and hashes only its leaf
 // and the path above.
 
 import { concatBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
+// Checks a stream of updates (docs/reference/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { check, Lie } from "../borsh.ts";

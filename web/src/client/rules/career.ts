@@ -1,4 +1,4 @@
-// Levels, health, stamina, gear and quests (docs/rules.md, "Careers").
+// Levels, health, stamina, gear and quests (docs/reference/rules.md, "Careers").
 
 import { ITEMS, QUESTS, RECIPES } from "./content.ts";
 import { areaOf, type Land } from "./land.ts";

@@ -1,4 +1,4 @@
-// Every structure of docs/rules.md, under the names it has there.
+// Every structure of docs/reference/rules.md, under the names it has there.
 
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";

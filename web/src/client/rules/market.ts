@@ -1,4 +1,4 @@
-// The market's prices, and what a citizen may part with. See "The market" and "The gift" in docs/rules.md.
+// The market's prices, and what a citizen may part with. See "The market" and "The gift" in docs/reference/rules.md.
 
 import type { Citizen, Good, Order, Pool } from "./layouts.ts";
 

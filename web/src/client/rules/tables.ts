@@ -1,4 +1,4 @@
-// The numbers of docs/rules.md, and what follows from them and the tick alone.
+// The numbers of docs/reference/rules.md, and what follows from them and the tick alone.
 
 import type { FoundingRecord } from "../protocol/layouts.ts";
 import { CREATURES, ITEMS, RESOURCES } from "./content.ts";
