@@ -1,4 +1,4 @@
-# What to do about each is under "Alerts" in docs/watching.md.
+# What to do about each is under "Alerts" in docs/reference/monitoring.md.
 groups:
   - name: hollowmere
     rules:

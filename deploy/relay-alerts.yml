@@ -1,4 +1,4 @@
-# For a Prometheus that scrapes relays in a job called hollowmere-relay. What to do about each is under "Alerts" in docs/relays.md.
+# For a Prometheus that scrapes relays in a job called hollowmere-relay. What to do about each is under "Relays" in docs/reference/monitoring.md.
 groups:
   - name: hollowmere-relay
     rules:

@@ -28,7 +28,7 @@ from relays import Relay
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT = audit.PEER_PORT, audit.PUBLIC_PORT, audit.ADMIN_PORT = 21600, 21601, 21602
 audit.FIRST_RELAY_PORT, audit.NOMINATED_PORT, FOLLOWED_PORT = 21700, 21604, 21603
 HERE = Path(__file__).resolve().parent
-PAGES = "operating founding seats growing keys followers maintenance troubleshooting".split()
+PAGES = "operating founding seats growing keys followers changing-rules maintenance troubleshooting".split()
 GUIDE = "".join(Path(f"docs/{page}.md").read_text() for page in PAGES)
 UNREACHABLE = (aiohttp.ClientError, OSError, TimeoutError)
 FIRST_START_S = 600  # for so long after the first tick, an endorsement vouches for the log

@@ -1,5 +1,5 @@
-//! Real witness processes under real faults. Nothing here depends on how fast this machine is, so
-//! the promise of two seconds is left to the trials in `bench/`.
+//! Real witness processes under real faults. No test here asserts a time, so the promise of two
+//! seconds is left to the trials in `bench/`. They still need cores, since an action expires after 12 s.
 
 use std::{
     fs,

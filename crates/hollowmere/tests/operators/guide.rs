@@ -14,8 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
-const PAGES: &str =
-    "operating founding seats growing keys followers relays maintenance troubleshooting";
+const PAGES: &str = "operating founding seats growing keys followers relays changing-rules maintenance troubleshooting";
 static GUIDE: LazyLock<String> = LazyLock::new(|| {
     let read =
         |page| fs::read_to_string(format!("{}/../../docs/{page}.md", env!("CARGO_MANIFEST_DIR")));

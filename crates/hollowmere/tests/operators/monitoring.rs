@@ -20,19 +20,19 @@ pub fn has_prometheus() -> bool {
 
 #[test]
 fn every_alert_fires_when_it_should_and_is_in_the_guide() {
-    check_alerts("alerts", "watching");
-    check_alerts("relay-alerts", "relays");
+    check_alerts("alerts");
+    check_alerts("relay-alerts");
 }
 
-fn check_alerts(rules: &str, page: &str) {
+fn check_alerts(rules: &str) {
     let read = |file: &str| fs::read_to_string(Path::new(DEPLOY).join(file)).unwrap();
-    let (tests, page) = (format!("{rules}.test.yml"), format!("../docs/{page}.md"));
+    let (tests, page) = (format!("{rules}.test.yml"), "../docs/reference/monitoring.md");
     for name in read(&format!("{rules}.yml"))
         .lines()
         .filter_map(|line| line.split_once("alert: Hollowmere"))
     {
         assert!(read(&tests).contains(&format!("Hollowmere{}\n", name.1)), "{name:?} has no test");
-        assert!(read(&page).contains(&format!("| `{}` |", name.1)), "{name:?} has no advice");
+        assert!(read(page).contains(&format!("| `{}` |", name.1)), "{name:?} has no advice");
     }
     if has_prometheus() {
         let test =
