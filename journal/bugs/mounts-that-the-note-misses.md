@@ -28,11 +28,13 @@ Fifteen plots ran on real processes, with 6df7ebea's own program for the upgrade
 | The archive's disk is away at a start: plainly, self-bound, with a read-only key folder, or on a follower | Nothing is written beneath, and the archive heals. |
 | The same at the first start after the upgrade | **Segments went beneath the mount point.** The first fix knew an old log by its format 1, but 6df7ebea labels the log of every newly founded world 2. Its test had edited a label by hand. A missing note is now the sign. |
 | That again with a read-only key folder, a marker file in the mount point, or a self-bound parent | The same, each for a further reason. The log's tag now counts in place of the key's, only files in subfolders count, and the archive's disks are noted only once it passes. |
-| That again on a follower | Segments go beneath the mount point, and still do. A follower has no tag, and a young one's archive is rightly empty. It fetched the ticks again at its next start. |
+| That again on a follower | **Segments went beneath the mount point.** A follower has no tag, and a young one's archive is rightly empty. But the log archives each history file as it ends, so a log that has ended one is now a sign too. |
 | All start on old copies after a power cut, and give every word but the tick's number | No fork. |
 | A disk is copied to a new one, or a given-up disk returns over a self-bound stand-in | The archive fails until `give-up-folders`, and in a halt no vouch counts until then. That is safe, but the error only said to mount the disk. It now names this case. |
-| The archive is a link into the absent disk | The node does not start, and says only "File exists". |
+| The archive is a link into the absent disk | The node did not start, and said only "File exists". A better sentence alone would have left a witness down for an archive. So the archive now opens without its folder, and fails until the link leads somewhere. A log or a state behind such a link is refused with that sentence. |
 
 ## What nothing on the machine can show
 
 If the key's folder is read-only and the log's own disk is away, or the log's disk is away at the first start after the upgrade, the witness sees what a wiped one sees. It starts as lost, so it signs nothing that could fork.
+
+A follower that 6df7ebea ran once, for under 1,000 ticks, cannot show that it had an archive. It is like one that is first started without its disk.

@@ -11,7 +11,7 @@ use hollowmere_protocol::{
 };
 use object_store::{
     GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
-    local::LocalFileSystem, memory::InMemory, path::Path,
+    local::LocalFileSystem, memory::InMemory, path::Path, prefix::PrefixStore,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -97,13 +97,27 @@ impl Archive {
     }
 
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
-        let (root, pool) = fs::create_dir_all(path)
-            .and_then(|()| Ok((path.canonicalize()?, Pool::with_threads()?)))
-            .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
-        let (folder, pool) =
-            (LocalFileSystem::new_with_prefix(path)?.with_fsync(true), Arc::new(pool));
+        let root = fs::create_dir_all(path).and_then(|()| path.canonicalize());
+        let root = root.map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
+        Self::folder_unmade(&root)
+    }
+
+    /// Makes no folder before the first write, so its disk may still be away. `root` is absolute, and has no links.
+    pub fn folder_unmade(root: &std::path::Path) -> Result<Self, ArchiveError> {
+        let unusable = |error| ArchiveError::Folder(root.display().to_string(), error);
+        let pool = Arc::new(Pool::with_threads().map_err(unusable)?);
+        // The store takes only a folder that is there.
+        let there = root.ancestors().find(|it| it.exists()).unwrap_or(root);
+        let folder = LocalFileSystem::new_with_prefix(there)?.with_fsync(true);
         let store = DirectFolder { folder, pool: pool.clone() };
-        Ok(Self { pool, root: Some(root.into()), ..Self::new(store) })
+        let archive = match &*root.strip_prefix(there).unwrap_or(root).to_string_lossy() {
+            "" => Self::new(store),
+            rest => {
+                let rest = Path::parse(rest).map_err(object_store::Error::from)?;
+                Self::new(PrefixStore::new(store, rest))
+            }
+        };
+        Ok(Self { pool, root: Some(root.into()), ..archive })
     }
 
     /// For the simulator. Clones share their contents.

@@ -32,7 +32,7 @@ pub fn advise_to_run(program: &str) {
     let _ = PROGRAM.set(format!("`{program} "));
 }
 
-fn advised(text: fmt::Arguments) -> String {
+pub fn advised(text: fmt::Arguments) -> String {
     let text = text.to_string();
     PROGRAM.get().map(|program| text.replace("`hollowmere ", program)).unwrap_or(text)
 }

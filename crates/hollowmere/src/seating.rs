@@ -40,6 +40,12 @@ pub fn motion(motion: &Motion, committee: &Committee) -> String {
     }
 }
 
+/// What each motion that has a vote would do.
+pub fn open_motions(world: &World, founding: &Founding, tick: Tick) -> Vec<String> {
+    let committee = founding.committees.at(tick);
+    election::tally(world, committee, tick).keys().map(|it| motion(it, committee)).collect()
+}
+
 /// The lines of `hollowmere status` for the change that is accepted after `tick`, and for each standing vote.
 pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<String> {
     let committee = founding.committees.at(tick);

@@ -4,6 +4,7 @@
 mod leaver;
 pub mod links;
 mod metrics;
+mod notify;
 mod orders;
 mod report;
 mod reserve;
@@ -39,6 +40,7 @@ use crate::{node::config::Config, remote::Remotes};
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub(crate) use metrics::{OPENMETRICS, Scrape};
+pub use notify::SecretUrl;
 pub use orders::{Reopen, Vouch};
 pub use report::{ALL_IS_WELL, PHASES, Report, WitnessRow, explain, stands_still};
 use reserve::Reserve;

@@ -11,6 +11,9 @@ use crate::admin::{Report, WitnessRow};
 /// A witness without a state cannot see a halt, but no world that moves is so far behind the clock.
 const HALT_TICKS: u64 = 8;
 
+/// Is in each step that asks for this operator's vouch.
+pub const VOUCH: &str = "run `hollowmere vouch`";
+
 /// `None` unless the world is halted, or this witness has stopped.
 pub fn next_step(report: &Report) -> Option<String> {
     let Report { reopening, quorum, .. } = report;
@@ -64,9 +67,9 @@ pub fn next_step(report: &Report) -> Option<String> {
             let (hash, needs) = (draft?.hash, draft?.needs);
             let may_vouch = report.status.standing == Some(Standing::Unsure) && !report.status.is_unread;
             let safer = if needs.fork && may_vouch {
-                "run `hollowmere vouch` if you truthfully can, which lowers the risk; otherwise, "
+                format!("{VOUCH} if you truthfully can, which lowers the risk; otherwise, ")
             } else {
-                ""
+                String::new()
             };
             let first = if needs.fork { return_first(report) } else { String::new() };
             format!(
@@ -224,7 +227,7 @@ fn by_vouches(Report { status, reopening, .. }: &Report, unsure: &[String]) -> S
         "make this witness's state folder and archive readable, since no vouch counts until then; if that cannot be done and the halt lasts, run `hollowmere reopen stop`"
             .into()
     } else if status.standing == Some(Standing::Unsure) {
-        "run `hollowmere vouch`; if too few operators can, run `hollowmere reopen stop`".into()
+        format!("{VOUCH}; if too few operators can, run `hollowmere reopen stop`")
     } else {
         format!("wait for {} to vouch; if too few can, run `hollowmere reopen stop`", list(unsure))
     }

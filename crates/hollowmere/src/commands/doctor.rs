@@ -59,7 +59,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         None => check_sources(&config, &founding).await?,
     };
     let offsets = join_all(urls.iter().map(|url| clock_offset_ms(url, &founding))).await;
-    let findings = [
+    let mut findings = vec![
         ("node", own::check_node(&config, &founding).await),
         ("peers", peers),
         ("urls", check_urls(&config, &founding).await),
@@ -69,6 +69,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         ("archive", own::check_archive(&config).await),
         ("open files", judge_open_files(node::raise_open_files_limit(), config.limits.connections)),
     ];
+    findings.extend(own::check_keys_disk(&config).map(|finding| ("key", finding)));
     show(&findings)
 }
 

@@ -1,7 +1,7 @@
 //! One module for each command, with its `Args` and its `run`.
 
 pub mod act;
-mod advice;
+pub(crate) mod advice;
 pub mod amend;
 pub mod build;
 pub mod cold;

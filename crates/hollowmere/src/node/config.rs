@@ -18,6 +18,7 @@ use hollowmere_witness::StandingWord;
 use serde::Deserialize;
 
 use super::cold_key::ColdKey;
+use crate::admin::SecretUrl;
 
 /// Every key with its default, commented out. `hollowmere init` writes it.
 pub const TEMPLATE: &str = include_str!("hollowmere.toml");
@@ -151,6 +152,9 @@ pub struct Settings {
     /// Where to serve metrics and health.
     #[arg(long, env = "HOLLOWMERE_LISTEN_ADMIN", value_name = "IP:PORT")]
     pub listen_admin: Option<SocketAddr>,
+    /// A webhook that is told of halts, needed vouches, failing disks and open votes. Other users can read a flag.
+    #[arg(long, env = "HOLLOWMERE_NOTIFY_URL", hide_env_values = true, value_name = "URL")]
+    pub notify_url: Option<SecretUrl>,
     /// How many cores to plan for [default: all].
     #[arg(long, env = "HOLLOWMERE_THREADS", value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
@@ -235,6 +239,7 @@ pub struct Config {
     pub relays: Vec<String>,
     pub relay_for: Option<PathBuf>,
     pub listen_admin: SocketAddr,
+    pub notify_url: Option<SecretUrl>,
     pub threads: usize,
     pub limits: Limits,
 }
@@ -375,6 +380,7 @@ impl Config {
             relays,
             relay_for,
             listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),
+            notify_url: flags.notify_url.or(file.notify_url),
             threads,
         }
     }

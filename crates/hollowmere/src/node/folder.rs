@@ -16,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 pub(crate) use hollowmere_client::durable::sync_parent;
 use hollowmere_client::durable::{self, Readers};
 use hollowmere_protocol::{Domain, Hash, Upgrade, keys::PublicKey};
-pub use place::{Mounts, NOT_MOUNTED};
+pub use place::{Mounts, NOT_MOUNTED, without_links};
 use serde::{Deserialize, Serialize};
 
 /// A build reads every format up to its own, and leaves its own in the label. Each upgrade raises it, so that
@@ -136,9 +136,14 @@ impl DataFolder {
         Label::of(&self.path).ok()?
     }
 
-    /// Whether this log was last used by a build that noted no mounts, and got its tag, which the archive got first.
-    pub fn is_tagged_and_predates_mounts(&self) -> bool {
-        !self.path.join(place::NOTE).exists() && !files_under(&self.files().join("tag")).is_empty()
+    /// Whether this log was last used by a build that noted no mounts, and shows that the archive had files then.
+    /// The archive gets a witness's tag before the log does, and each history file as soon as that has ended.
+    pub fn had_an_archive_on_unnoted_disks(&self) -> bool {
+        let files = |folder| files_under(&self.files().join(folder));
+        let number = |file: PathBuf| u64::from_str_radix(file.file_name()?.to_str()?, 16).ok();
+        // File 1 is made ahead, while file 0 is written.
+        let has_ended_a_file = || files("history").into_iter().filter_map(number).any(|it| it > 1);
+        !self.path.join(place::NOTE).exists() && (!files("tag").is_empty() || has_ended_a_file())
     }
 
     /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.

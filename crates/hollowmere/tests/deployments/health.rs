@@ -42,7 +42,14 @@ async fn the_doctor_finds_what_would_stop_the_next_start_and_a_useless_archive_o
         ["node", "urls", "archive"].into_iter().all(is_good).then_some(())
     })
     .await;
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let key_elsewhere = format!(
+        "cp witness.key {0}; hollowmere doctor --key {0}/witness.key",
+        elsewhere.path().display()
+    );
     for (script, finding) in [
+        ("hollowmere doctor", "hmm   key         its folder is on the log's device"),
+        (&key_elsewhere, "ok    key         its folder is on another device"),
         ("hollowmere doctor --archive founding.json/archive", "FIX   archive     cannot write"),
         ("hollowmere doctor --log-folder data/state --state-folder data/log", "swapped"),
         ("hollowmere doctor --indexes http://$HOLLOWMERE_LISTEN_ADMIN", "(404 Not Found)"),

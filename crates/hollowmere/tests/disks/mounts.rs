@@ -11,7 +11,7 @@ use crate::{
     passing::shell,
     reopening::{self, is_advised, step},
     room::Mount,
-    world::{WITNESSES, World, until},
+    world::{FOLLOWER, WITNESSES, World, until},
 };
 
 fn mount(world: &World, disk: &Path, folder: &str) -> Option<Mount> {
@@ -48,8 +48,12 @@ async fn signs_beside_a_failing_archive(world: &World) {
 
 /// A start seals the log's last file.
 async fn archives_tick_1(world: &World) {
+    has_tick_1_archived(world, 0).await;
+}
+
+async fn has_tick_1_archived(world: &World, id: usize) {
     let verify = "hollowmere verify --from data/archive --tick 1";
-    until("the archive", async || reopening::shell(world, 0, verify, &[]).ok()).await;
+    until("the archive", async || reopening::shell(world, id, verify, &[]).ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -109,6 +113,58 @@ async fn nor_does_it_in_a_container_whose_keys_folder_took_no_tag() {
         mount(world, &world.nodes[0].folder.join("data/archive"), "data/archive")
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_a_follower_unless_it_is_too_young_to_have_archived_anything() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start(FOLLOWER);
+    world.start_all().await;
+    world.recovers(FOLLOWER).await;
+    let upgrade = |world: &mut World, meanwhile: &str| {
+        world.kill(FOLLOWER);
+        shell(world, FOLLOWER, "rm -f .last-run.mounts data/log/.last-run.mounts");
+        shell(world, FOLLOWER, meanwhile);
+        world.start(FOLLOWER);
+    };
+    upgrade(&mut world, "rm -r data/archive");
+    has_tick_1_archived(&world, FOLLOWER).await;
+    world.recovers(FOLLOWER).await;
+
+    upgrade(&mut world, "mv data/archive disk && mkdir data/archive");
+    let node = &world.nodes[FOLLOWER];
+    let error = until("the alarm", async || {
+        assert_eq!(node.files("archive"), [] as [PathBuf; 0], "it wrote beneath the mount point");
+        node.report().await?.archive_error
+    });
+    assert!(error.await.contains(NOT_MOUNTED));
+    shell(&world, FOLLOWER, "mv --no-target-directory disk data/archive");
+    until("the archive", async || node.report().await?.archive_error.is_none().then_some(())).await;
+    world.recovers(FOLLOWER).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_link_into_an_absent_disk_is_named_and_only_the_log_s_keeps_a_witness_down() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    shell(&world, 0, "mkdir -p mount 'disk/a 1%' && ln -s '../mount/a 1%' data/archive");
+    world.start(0);
+    (1..4).for_each(|id| world.start(id));
+    signs_beside_a_failing_archive(&world).await;
+    for command in ["hollowmere status", "hollowmere doctor"] {
+        let said = reopening::shell(&world, 0, command, &[]).unwrap_or_else(|it| it);
+        assert!(said.contains("/mount/a 1%, which is not there; mount its disk"), "{said}");
+    }
+    world.kill(0);
+    world.start(0);
+    signs_beside_a_failing_archive(&world).await;
+    // This fails if anything was made beneath the mount point.
+    shell(&world, 0, "mv --no-target-directory disk mount");
+    archives_tick_1(&world).await;
+
+    world.kill(0);
+    shell(&world, 0, "mv data/log log-disk && ln -s ../away/log data/log");
+    let said = reopening::shell(&world, 0, "hollowmere witness", &[]).unwrap_err();
+    assert!(said.contains("/away/log, which is not there; mount its disk"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,6 @@
 //! The doctor's look at this node itself: whether it would start, how it is doing, and its archive.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::Context;
 use hollowmere_protocol::Founding;
@@ -13,7 +13,7 @@ use crate::{
     node::{
         bugs,
         config::{Config, local_url},
-        folder::{self, Label, foreign},
+        folder::{self, Label, Mounts, foreign},
         key_file,
     },
 };
@@ -59,6 +59,20 @@ pub(super) async fn check_witness_link(config: &Config) -> Finding {
     }
 }
 
+/// The tick that is noted beside the key shows a restored log, unless the two were restored together.
+pub(super) fn check_keys_disk(config: &Config) -> Option<Finding> {
+    let beside = std::path::absolute(config.seal_beside(config.key.as_ref()?)).ok()?;
+    let device = |folder: &Path| fs::metadata(folder).ok().map(|about| about.dev());
+    Some(match device(beside.parent()?)? == device(&config.log_folder)? {
+        true => Finding::Doubt(
+            "its folder is on the log's device, so a restored snapshot of that would go unnoticed and \
+             could fork the world; put `log_folder` on a disk of its own, or never restore this one"
+                .into(),
+        ),
+        false => Finding::Good("its folder is on another device than the log".into()),
+    })
+}
+
 /// What the next start would refuse.
 fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
     bugs::refuse_to_start_after_one(&config.log_folder)?;
@@ -70,7 +84,10 @@ fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
     foreign::find(&config.log_folder)?;
     for folder in [&config.log_folder, &config.state_folder] {
         let files = folder::files_in(folder);
-        check_writable(if files.exists() { &files } else { folder })?;
+        match files.exists() {
+            true => check_writable(&files)?,
+            false => check_place(config, folder)?,
+        }
     }
     Ok(())
 }
@@ -81,7 +98,7 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
         return Finding::Bad(error.to_string());
     }
     if !config.archive.contains("://")
-        && let Err(error) = check_writable(config.archive.as_ref())
+        && let Err(error) = check_place(config, config.archive.as_ref())
     {
         return Finding::Bad(format!("{error:#}"));
     }
@@ -100,6 +117,11 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
         )),
         _ => Finding::Doubt("no running node has listed it yet".into()),
     }
+}
+
+fn check_place(config: &Config, folder: &Path) -> anyhow::Result<()> {
+    Mounts::of(config).check(folder)?;
+    check_writable(folder)
 }
 
 /// Asks the kernel and writes nothing, since the times of a log's folders are evidence of a restore.

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 
 use super::Config;
-use crate::remote;
+use crate::{admin::SecretUrl, remote};
 
 impl Config {
     pub(super) fn check(mut self) -> anyhow::Result<Self> {
@@ -59,6 +59,11 @@ impl Config {
         ensure!(
             !self.relays.iter().any(|url| self.sentries.contains(url)),
             "a URL is in both `relays` and `sentries`; keep it where it says what runs there"
+        );
+        self.notify_url = self.notify_url.map(SecretUrl::check).transpose()?.flatten();
+        ensure!(
+            self.notify_url.is_none() || self.relay_for.is_none(),
+            "a relay posts no notices; set `notify_url` on its witness"
         );
         for (key, limit) in serde_json::json!(self.limits).as_object().into_iter().flatten() {
             ensure!(

@@ -88,6 +88,10 @@ impl Mounts {
 
     /// Fails if the folder lies beneath a mount point that has lost its disk, or if that cannot be known.
     pub fn check(&self, folder: &Path) -> io::Result<()> {
+        self.check_noted(folder).and_then(|()| refuse_a_dead_link(folder))
+    }
+
+    fn check_noted(&self, folder: &Path) -> io::Result<()> {
         // A log or a state that was copied to another disk is for the witness to judge.
         let (noted, is_labelled) = (self.noted()?, folder.join(LABEL_FILE).exists());
         let is_away = |path: &PathBuf| {
@@ -158,8 +162,8 @@ impl Mounts {
         }))
     }
 
-    /// `path` has no links. An archive that was deleted from a disk that is still there is made anew.
-    pub fn watch_archive(&self, path: PathBuf) -> FindArchive {
+    /// `path` is `setting` without its links. An archive that was deleted from a disk that is still there is made anew.
+    pub fn watch_archive(&self, setting: PathBuf, path: PathBuf) -> FindArchive {
         let last = Mutex::new((self.clone(), None));
         let find = |path: &Path| fs::metadata(path).map(|it| identity(&it) ^ birth(&it));
         Arc::new(move || {
@@ -167,11 +171,43 @@ impl Mounts {
                 (find(&path).ok(), &mut *last.lock().expect("no call panics"));
             if found.is_none() || found != *last {
                 mounts.check(&path)?;
+                if last.is_none() {
+                    // Its disk may never have been noted.
+                    refuse_a_dead_link(&setting)?;
+                }
                 mounts.add(&path);
                 *last = Some(fs::create_dir_all(&path).and_then(|()| find(&path))?);
             }
             Ok(last.expect("it was just found"))
         })
+    }
+}
+
+/// No node makes a link's target, which may belong on a disk that is away.
+fn refuse_a_dead_link(folder: &Path) -> io::Result<()> {
+    let folder = PathBuf::from_iter(folder.components());
+    let is_dead = |it: &&Path| it.is_symlink() && matches!(it.try_exists(), Ok(false));
+    let Some(link) = folder.ancestors().find(is_dead) else { return Ok(()) };
+    Err(io::Error::other(format!(
+        "the folder {} {NOT_MOUNTED}: the link {} leads to {}, which is not there; mount its disk, or if that \
+         is mounted or lost for good, make that folder",
+        folder.display(),
+        link.display(),
+        without_links(link)?.display()
+    )))
+}
+
+/// Like `canonicalize`, also for a path that leads to nothing.
+pub fn without_links(path: &Path) -> io::Result<PathBuf> {
+    let path = PathBuf::from_iter(std::path::absolute(path)?.components());
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Err(error), Some((parent, name))) if error.kind() == io::ErrorKind::NotFound => {
+            match path.read_link() {
+                Ok(target) => without_links(&parent.join(target)),
+                Err(_) => Ok(without_links(parent)?.join(name)),
+            }
+        }
+        (real, _) => real,
     }
 }
 
@@ -220,11 +256,7 @@ fn above(path: &Path) -> BTreeSet<PathBuf> {
     let (mut all, mut real) = (BTreeSet::new(), PathBuf::new());
     for part in std::path::absolute(path).unwrap_or_default().components() {
         real.push(part);
-        real = match (real.canonicalize(), real.read_link()) {
-            (Ok(real), _) => real,
-            (_, Ok(target)) => real.with_file_name(target),
-            _ => real,
-        };
+        real = without_links(&real).unwrap_or(real);
         all.extend(real.ancestors().map(Path::to_owned));
     }
     all
