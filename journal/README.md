@@ -108,6 +108,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [replay](replay.md) | How does a witness that slept gain on the world? |
 | [pieces](pieces.md) | How does one tick come from many peers at once? |
 | [replay-speed](replay-speed.md) | How fast can all signatures of history be checked? |
+| [notices-and-live-tables](notices-and-live-tables.md) | How is an operator told once, and how does a Parquet table stay current in few files? |
 | [signing-again](signing-again.md) | Where do the seconds go after a restart or a pause, and when is a checkpoint due? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [explorer](explorer.md) | How does a stranger check a tick, an action or a citizen's past, through an index that may lie? |

@@ -1,17 +1,18 @@
 use std::{
-    env, fs,
+    env, fs, mem,
     num::NonZeroUsize,
     path::{Path, PathBuf},
     time::Instant,
 };
 
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick};
-use hollowmere_state::{Describer, ExecuteError, Folder, Store, Threads, World};
+use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick, TickRecord};
+use hollowmere_state::{Describer, ExecuteError, Executed, Folder, Store, Threads, World};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
     Program,
+    remote::is_url,
     replay::{Differs, Export, Replay, Source, UnstableTicks},
 };
 
@@ -39,6 +40,9 @@ pub struct Args {
     /// pandas. A folder that holds an export gets the ticks that it lacks.
     #[arg(long, value_name = "FOLDER")]
     export: Option<PathBuf>,
+    /// Go on with each new tick until stopped, and keep the export current. One source must be a URL.
+    #[arg(long, conflicts_with_all = ["to", "entity"])]
+    follow: bool,
     /// Keep the replayed state here, so that the next replay goes on from it [default: a folder in
     /// ~/.cache, kept only while a replay is unfinished].
     #[arg(long, value_name = "FOLDER")]
@@ -51,6 +55,10 @@ pub struct Args {
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let founding = std::sync::Arc::new(crate::files::read_founding(&args.founding)?);
     program.check(&founding)?;
+    ensure!(
+        !args.follow || args.from.iter().any(|location| is_url(location)),
+        "--follow needs a witness's or a follower's URL in --from"
+    );
     let library = program.library(&founding);
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
@@ -113,6 +121,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     })?;
     bar.finish_and_clear();
     let start = replay.certified().tick();
+    // A source may be behind the one that the last run followed.
+    let to = if args.follow { to.max(start) } else { to };
     ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
     if start > trusted.map_or(Tick(0), |it| it.tick) {
         println!("Resuming after tick {start}, from {}.", work.display());
@@ -125,10 +135,14 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     bar.set_length(to.0);
     bar.reset_eta();
     let (began, mut action_count) = (Instant::now(), 0);
-    let result = replay.run(&mut source, to, |record, _| {
+    let each = |record: &TickRecord, _: &Executed| {
         action_count += record.inputs.len();
         bar.inc(1);
-    });
+    };
+    let result = match args.follow {
+        true => follow(&mut replay, &mut source, &bar, each),
+        false => replay.run(&mut source, to, each),
+    };
     bar.finish_and_clear();
     print_unstable(replay.unstable());
     let differs = result.as_ref().err().and_then(|error| error.downcast_ref::<Differs>());
@@ -164,6 +178,29 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     }
     println!("Tick {to} has the state hash {}.", replay.certified().header.state_hash());
     Ok(())
+}
+
+/// Ends only with an error.
+fn follow(
+    replay: &mut Replay,
+    source: &mut Source,
+    bar: &ProgressBar,
+    each: impl FnMut(&TickRecord, &Executed),
+) -> anyhow::Result<()> {
+    let (mut has_caught_up, mut unstable_count) = (false, 0);
+    let each_round = |replay: &Replay| {
+        if !mem::replace(&mut has_caught_up, true) {
+            bar.finish_and_clear();
+            let tick = replay.certified().tick();
+            println!(
+                "Every state hash up to tick {tick} is the certified one. Following the world."
+            );
+        }
+        if mem::replace(&mut unstable_count, replay.unstable().count) != unstable_count {
+            print_unstable(replay.unstable());
+        }
+    };
+    match replay.follow(source, each, each_round)? {}
 }
 
 /// The state's folder is a cache, which people remove without a look.

@@ -5,6 +5,7 @@
 
 mod checked;
 mod export;
+mod follow;
 mod rescued;
 mod retry;
 mod source;
@@ -41,6 +42,8 @@ pub struct Replay {
     certified: Certified,
     unstable: UnstableTicks,
     export: Option<Export>,
+    /// Since the last checkpoint.
+    unsaved_inputs: usize,
 }
 
 /// The ticks that gave their certified hash only when they were executed again.
@@ -101,6 +104,7 @@ impl Replay {
             certified,
             unstable,
             export: None,
+            unsaved_inputs: 0,
         })
     }
 
@@ -131,7 +135,17 @@ impl Replay {
         to: Tick,
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
-        let Self { founding, rulebook, executor, store, world, certified, unstable, export } = self;
+        let Self {
+            founding,
+            rulebook,
+            executor,
+            store,
+            world,
+            certified,
+            unstable,
+            export,
+            unsaved_inputs,
+        } = self;
         let (founding, store, first) = (&**founding, &*store, certified.tick().next());
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
@@ -145,7 +159,6 @@ impl Replay {
             });
             let (free, spent) = mpsc::sync_channel(2);
             scope.spawn(move || spent.iter().for_each(drop));
-            let mut unsaved_inputs = 0;
             for read in records {
                 let (rescued, record, has_true_seed) = read?;
                 let tick = record.tick();
@@ -192,10 +205,10 @@ impl Replay {
                 each(&record, &executed);
                 *world = executed.world.clone();
                 last = record.certificate.clone();
-                unsaved_inputs += record.inputs.len();
+                *unsaved_inputs += record.inputs.len();
                 let _ = free.send((base, executed, record));
-                if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
-                    unsaved_inputs = 0;
+                if *unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
+                    *unsaved_inputs = 0;
                     // First, since a later run could not export the ticks before its checkpoint.
                     export.as_mut().map_or(Ok(()), Export::finish)?;
                     if save.send((world.clone(), certify(&last))).is_err() {
@@ -207,7 +220,7 @@ impl Replay {
             saver.join().expect("it does not panic").context("cannot write a checkpoint")
         });
         *certified = certify(&last);
-        result.and(export.as_mut().map_or(Ok(()), Export::finish))
+        result.and(export.as_mut().map_or(Ok(()), Export::publish))
     }
 
     /// So that the next replay in this folder starts after the last good tick, unless the export has

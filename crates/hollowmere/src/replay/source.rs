@@ -17,7 +17,10 @@ use hollowmere_history::{
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Founding, Hash, Inputs, Tick, TickRecord};
-use tokio::{runtime::Runtime, time::timeout};
+use tokio::{
+    runtime::Runtime,
+    time::{error::Elapsed, timeout},
+};
 
 use super::rescued::Rescued;
 use crate::{
@@ -36,6 +39,7 @@ pub struct Source {
     archives: Vec<Archive>,
     /// Of the chapters that the archives hold in fragments.
     coded: Vec<Arc<CodedReader>>,
+    remotes: Option<Remotes>,
     peers: Option<Peers>,
     newest: Tick,
     /// The same without the chapters that are only in fragments.
@@ -43,6 +47,18 @@ pub struct Source {
     /// What gave the last tick, and the tick that it would give next.
     cursor: Option<(Cursor, Tick)>,
 }
+
+/// No witness gave this tick in time. One may give it later.
+#[derive(Debug)]
+pub(super) struct Unavailable(Tick);
+
+impl std::fmt::Display for Unavailable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "no witness gave a true copy of tick {}", self.0)
+    }
+}
+
+impl std::error::Error for Unavailable {}
 
 enum Cursor {
     Archive(Box<Reader>),
@@ -63,14 +79,11 @@ impl Source {
         let mut places = places.collect::<anyhow::Result<Vec<_>>>()?;
         places.sort_by_key(|(_, log)| log.is_some());
         let (mut archives, mut peers, mut newest) = (Vec::new(), None, Tick(0));
+        let remotes = (!urls.is_empty()).then(|| Remotes::new(&urls)).transpose()?;
         runtime.block_on(async {
-            if !urls.is_empty() {
-                let remotes = Remotes::new(&urls)?;
-                chain::fetch(&remotes, founding).await?;
+            if let Some(remotes) = &remotes {
                 let peers = peers.insert(remotes.peers());
-                let ask =
-                    |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, Tick(0)));
-                let answers = join_all(peers.ids().iter().map(ask)).await;
+                let answers = newest_of_each(founding, remotes, peers, Tick(0)).await?;
                 let advice = match answers.iter().any(Result::is_err) {
                     true => "in time; it may be busy, so try again",
                     false => "of this world; check that it runs, the URL and the founding record",
@@ -103,6 +116,7 @@ impl Source {
             founding: founding.clone(),
             archives,
             coded,
+            remotes,
             peers,
             newest,
             newest_whole,
@@ -110,7 +124,18 @@ impl Source {
         })
     }
 
-    /// As it was when the source was opened.
+    /// Asks the URLs for later ticks and hand-overs, and says whether any has answered.
+    pub(super) fn refresh(&mut self) -> anyhow::Result<bool> {
+        let Some((remotes, peers)) = self.remotes.as_ref().zip(self.peers.as_ref()) else {
+            return Ok(false);
+        };
+        let answers = self.block_on(newest_of_each(&self.founding, remotes, peers, self.newest))?;
+        let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
+        self.newest = self.newest.max(shown.unwrap_or_default());
+        Ok(shown.is_some())
+    }
+
+    /// As it was when the source was opened or refreshed.
     pub fn newest(&self) -> Tick {
         self.newest
     }
@@ -258,12 +283,22 @@ impl Cursor {
             }
             Self::Peers(fetch) => {
                 let record = fetch.next_unless_stalled(STALL_MAX).await;
-                record
-                    .map(Some)
-                    .ok_or_else(|| anyhow!("no witness gave a true copy of tick {tick}"))
+                Ok(Some(record.ok_or(Unavailable(tick))?))
             }
         }
     }
+}
+
+/// `founding` first learns their hand-overs, without which a later epoch's certificate would not count.
+async fn newest_of_each(
+    founding: &Founding,
+    remotes: &Remotes,
+    peers: &Peers,
+    known: Tick,
+) -> anyhow::Result<Vec<Result<Option<Tick>, Elapsed>>> {
+    chain::fetch(remotes, founding).await?;
+    let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, known));
+    Ok(join_all(peers.ids().iter().map(ask)).await)
 }
 
 async fn open_archive(

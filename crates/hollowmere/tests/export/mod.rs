@@ -58,6 +58,21 @@ fn an_export_has_every_tick_action_and_change_once_however_it_was_made() {
 }
 
 #[test]
+fn no_row_is_repeated_after_a_kill_that_let_only_some_of_the_newest_files_grow() {
+    let case = Case::new(None);
+    case.expect("replay --from whole --export once", true, "Replayed 20");
+    case.expect("replay --from whole --to 12 --export grown", true, "Replayed 12");
+    case.expect("replay --from whole --to 7 --export out", true, "Replayed 7");
+    let file = |folder| case.folder.path().join(format!("{folder}/actions/{:012}.parquet", 0));
+    fs::copy(file("grown"), file("out")).unwrap();
+    for to in [9, 10, 20] {
+        case.expect(&format!("replay --from whole --to {to} --export out"), true, "Replayed");
+    }
+    assert_eq!(tables(&case, "out"), tables(&case, "once"));
+    case.expect("replay --from whole --export out --follow", false, "needs a witness's or a");
+}
+
+#[test]
 fn an_export_ends_before_the_first_bad_tick() {
     for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {
         let case = Case::new(Some(lie));

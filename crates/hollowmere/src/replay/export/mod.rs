@@ -1,8 +1,8 @@
-//! Writes replayed ticks as Parquet tables. `docs/export.md` describes them.
+//! Writes replayed ticks as Parquet tables. `docs/reference/export.md` describes them.
 //!
 //! The three tables are cut into files at the same ticks, and the file of `ticks` is the last to get its name. So that
 //! table says how far the export has come, and a later run goes on from there. No file is ever removed, and the
-//! only ones that are replaced are those that a kill left without their file of `ticks`.
+//! only ones that are replaced are this run's newest, and those that a kill left without their file of `ticks`.
 
 mod table;
 
@@ -11,7 +11,6 @@ use anyhow::{Context, bail, ensure};
 use hollowmere_game::Json;
 use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
 use hollowmere_state::{Describer, Executed, Rulebook, World};
-use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 use std::{
     fs::{self, File},
@@ -62,8 +61,9 @@ pub struct Export {
     actions: Table,
     entities: Table,
     gaps: Vec<RangeInclusive<Tick>>,
-    /// The ticks of the files that are being written are `first..next`.
+    /// The ticks of the files that are being written are `first..next`. Those before `unpublished` are readable.
     first: Tick,
+    unpublished: Tick,
     next: Tick,
     row_count: usize,
     /// A write has failed, so those files may hold a part of a tick.
@@ -79,12 +79,12 @@ impl Export {
         let ticks = Table::open(folder.join("ticks"), TICKS)?;
         let lock = File::open(&ticks.folder)?;
         ensure!(lock.try_lock().is_ok(), "another replay exports to {}", folder.display());
-        let actions = Table::open(folder.join("actions"), ACTIONS)?;
-        let entities = Table::open(folder.join("entities"), ENTITIES)?;
+        let mut actions = Table::open(folder.join("actions"), ACTIONS)?;
+        let mut entities = Table::open(folder.join("entities"), ENTITIES)?;
         let firsts = [ticks.firsts()?, actions.firsts()?, entities.firsts()?];
         claim(folder, founding, firsts.iter().all(Vec::is_empty))?;
         let (next, gaps) = extent(&ticks, &firsts[0])?;
-        for (table, firsts) in [&ticks, &actions, &entities].into_iter().zip(firsts) {
+        for (table, firsts) in [&ticks, &actions, &entities].into_iter().zip(&firsts) {
             if let Some(&stray) = firsts.iter().find(|&&first| first > next) {
                 bail!(
                     "{} is there, but {} lacks tick {next} and all after it; put those files back, \
@@ -94,6 +94,8 @@ impl Export {
                 );
             }
         }
+        actions.go_on_at(next, &firsts[1])?;
+        entities.go_on_at(next, &firsts[2])?;
         Ok(Self {
             folder: folder.into(),
             _lock: lock,
@@ -104,10 +106,16 @@ impl Export {
             entities,
             gaps,
             first: next,
+            unpublished: next,
             next,
             row_count: 0,
             is_broken: false,
         })
+    }
+
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        ensure!(!self.is_broken, "cannot export to {}", self.folder.display());
+        Ok(())
     }
 
     /// The ticks of files that were moved away. They are not written again.
@@ -115,9 +123,9 @@ impl Export {
         &self.gaps
     }
 
-    /// Whether a replay that begins after this tick leaves out none that the finished files lack.
+    /// Whether a replay that begins after this tick leaves out none that the readable files lack.
     pub fn can_go_on_after(&self, tick: Tick) -> bool {
-        tick == Tick(0) || tick < self.first
+        tick == Tick(0) || tick < self.unpublished
     }
 
     /// Takes the state from which the replay goes on.
@@ -143,17 +151,35 @@ impl Export {
         })
     }
 
-    /// Makes all that was added readable.
+    /// Makes all that was added readable. Later ticks join the same files, while those are small.
+    pub(super) fn publish(&mut self) -> anyhow::Result<()> {
+        let can_grow = self.tables().iter().all(|table| table.can_grow());
+        self.write_files(!can_grow)
+    }
+
+    /// Makes all that was added readable, in files that never change again.
     pub(super) fn finish(&mut self) -> anyhow::Result<()> {
+        self.write_files(true)
+    }
+
+    fn write_files(&mut self, are_final: bool) -> anyhow::Result<()> {
         if self.first == self.next || self.is_broken {
             return Ok(());
         }
-        let (first, tables) =
-            (self.first, [&mut self.actions, &mut self.entities, &mut self.ticks]);
-        let finished = tables.into_iter().try_for_each(|table| table.finish(first));
-        self.note(finished)?;
-        (self.first, self.row_count) = (self.next, 0);
+        let first = self.first;
+        let published = self.tables().into_iter().try_for_each(|table| table.publish(first));
+        self.note(published)?;
+        self.unpublished = self.next;
+        if are_final {
+            self.tables().into_iter().for_each(Table::end_file);
+            (self.first, self.row_count) = (self.next, 0);
+        }
         Ok(())
+    }
+
+    /// In the order in which their files get their names.
+    fn tables(&mut self) -> [&mut Table; 3] {
+        [&mut self.actions, &mut self.entities, &mut self.ticks]
     }
 
     fn add(
@@ -167,7 +193,7 @@ impl Export {
         }
         assert_eq!(header.tick, self.next, "a replay leaves no tick out");
         let row = self.row([Cell::Number(action_count as u64), text(header.state_hash())]);
-        let added = add_rows(self).and_then(|()| self.ticks.extend(vec![row]));
+        let added = add_rows(self).and_then(|()| self.ticks.extend(self.next, vec![row]));
         self.note(added)?;
         self.next += 1;
         self.row_count += 1;
@@ -200,7 +226,7 @@ impl Export {
         };
         let rows: Vec<_> = inputs.par_iter().filter_map(row).collect();
         self.row_count += rows.len();
-        self.actions.extend(rows)
+        self.actions.extend(self.next, rows)
     }
 
     fn add_entities(&mut self, world: &World, ids: &[EntityId]) -> anyhow::Result<()> {
@@ -223,7 +249,7 @@ impl Export {
         let games_ids = ids.par_iter().filter(|&&id| id < hollowmere_game::IDS_MAX);
         let rows: Vec<_> = games_ids.filter_map(row).collect();
         self.row_count += rows.len();
-        self.entities.extend(rows)
+        self.entities.extend(self.next, rows)
     }
 
     fn row<const N: usize>(&self, cells: [Cell; N]) -> Vec<Cell> {
@@ -265,9 +291,7 @@ fn extent(ticks: &Table, firsts: &[Tick]) -> anyhow::Result<(Tick, Vec<RangeIncl
     let (mut next, mut gaps) = (Tick(0), Vec::new());
     for &first in firsts {
         let path = ticks.path(first);
-        let read = || anyhow::Ok(SerializedFileReader::new(File::open(&path)?)?);
-        let reader = read().with_context(|| format!("cannot read {}", path.display()))?;
-        let count = reader.metadata().file_metadata().num_rows();
+        let count = ticks.metadata(first)?.file_metadata().num_rows();
         ensure!(count > 0, "{} has no tick", path.display());
         ensure!(first >= next, "{} repeats ticks of the file before it", path.display());
         gaps.extend((first > next).then(|| next..=first - 1));

@@ -1,4 +1,5 @@
-//! One table, as a folder of Parquet files. A file gets its name only once it is whole.
+//! One table, as a folder of Parquet files. A file gets its name only once it is whole. Parquet has no way
+//! to append, so the newest file grows by being written again, for as long as its rows fit in one group.
 
 use anyhow::Context;
 use hollowmere_protocol::Tick;
@@ -6,7 +7,13 @@ use parquet::{
     basic::{Compression, ZstdLevel},
     column::writer::{ColumnWriter, ColumnWriterImpl},
     data_type::{ByteArray, DataType},
-    file::{properties::WriterProperties, writer::SerializedFileWriter},
+    file::{
+        metadata::ParquetMetaData,
+        properties::WriterProperties,
+        reader::{FileReader, SerializedFileReader},
+        statistics::Statistics,
+        writer::SerializedFileWriter,
+    },
     schema::parser::parse_message_type,
 };
 use std::{
@@ -29,12 +36,23 @@ pub struct Table {
     schema: &'static str,
     rows: Vec<Vec<Cell>>,
     writer: Option<SerializedFileWriter<File>>,
+    /// How many of `rows` the file of that name has, if there is one yet.
+    published_count: Option<usize>,
+    /// The rows of earlier ticks are in earlier files.
+    first_new: Tick,
 }
 
 impl Table {
     pub fn open(folder: PathBuf, schema: &'static str) -> anyhow::Result<Self> {
         fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
-        Ok(Self { folder, schema, rows: Vec::new(), writer: None })
+        Ok(Self {
+            folder,
+            schema,
+            rows: Vec::new(),
+            writer: None,
+            published_count: None,
+            first_new: Tick(0),
+        })
     }
 
     /// The first tick of each finished file, in rising order.
@@ -53,25 +71,63 @@ impl Table {
         self.folder.join(file_name(first))
     }
 
-    /// Each row has a cell for each column of the schema.
-    pub fn extend(&mut self, rows: Vec<Vec<Cell>>) -> anyhow::Result<()> {
-        self.rows.extend(rows);
-        if self.rows.len() >= GROUP_ROWS {
-            self.writer = Some(self.write_group()?);
+    pub fn metadata(&self, first: Tick) -> anyhow::Result<ParquetMetaData> {
+        let path = self.path(first);
+        let read = || anyhow::Ok(SerializedFileReader::new(File::open(&path)?)?.metadata().clone());
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// A kill can leave this table's last file with ticks from `next` on. Their rows will be passed over.
+    pub fn go_on_at(&mut self, next: Tick, firsts: &[Tick]) -> anyhow::Result<()> {
+        for &first in firsts.iter().rev().filter(|&&first| first < next) {
+            let about = self.metadata(first)?;
+            let ticks = about.row_groups().last().and_then(|group| group.columns().first());
+            if let Some(Statistics::Int64(ticks)) = ticks.and_then(|column| column.statistics()) {
+                self.first_new =
+                    ticks.max_opt().map_or(next, |last| Tick(last.cast_unsigned()) + 1);
+                break;
+            }
         }
         Ok(())
     }
 
-    /// Ends the file, whose first tick is `first`.
-    pub fn finish(&mut self, first: Tick) -> anyhow::Result<()> {
+    /// Each row has a cell for each column of the schema, of which the first is this tick.
+    pub fn extend(&mut self, tick: Tick, rows: Vec<Vec<Cell>>) -> anyhow::Result<()> {
+        if tick >= self.first_new {
+            self.rows.extend(rows);
+        }
+        if self.rows.len() >= GROUP_ROWS {
+            self.writer = Some(self.write_group()?);
+            self.rows.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether the file can take more rows after it was published.
+    pub fn can_grow(&self) -> bool {
+        self.writer.is_none()
+    }
+
+    /// Makes all rows readable in the file whose first tick is `first`.
+    pub fn publish(&mut self, first: Tick) -> anyhow::Result<()> {
+        if self.can_grow() && self.published_count == Some(self.rows.len()) {
+            return Ok(());
+        }
         self.write_group()?.into_inner()?.sync_all()?;
         fs::rename(self.folder.join(UNFINISHED), self.path(first))?;
-        Ok(File::open(&self.folder)?.sync_all()?)
+        File::open(&self.folder)?.sync_all()?;
+        self.published_count = Some(self.rows.len());
+        Ok(())
+    }
+
+    /// Later rows go into another file. This one has been published.
+    pub fn end_file(&mut self) {
+        (self.rows, self.published_count) = (Vec::new(), None);
     }
 
     fn write_group(&mut self) -> anyhow::Result<SerializedFileWriter<File>> {
         let mut writer = self.writer.take().map_or_else(|| self.begin(), Ok)?;
-        let rows = std::mem::take(&mut self.rows);
+        let rows = &self.rows;
         if rows.is_empty() {
             return Ok(writer);
         }
