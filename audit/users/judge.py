@@ -584,7 +584,7 @@ def commands_succeed(f):
     """A command fails only by its action's fate, or because nobody could be reached while the world was not healthy."""
     for it in f.commands:
         if not f.was_killed(it["life"]) and it["code"] is not None:
-            is_unreachable = any(words in it["err"].lower() for words in ("no witness", "error sending request", "is starting or catching up")) and f.healthy_s(it["sent"] - 1.2, it["at"] + 1.2, it["life"]) < it["at"] - it["sent"]
+            is_unreachable = any(words in it["err"].lower() for words in ("no witness", "error sending request", "is starting or catching up", "cannot show which tick is the newest")) and f.healthy_s(it["sent"] - 1.2, it["at"] + 1.2, it["life"]) < it["at"] - it["sent"]
             yield None if it["code"] == 0 or "fate" in (it["answer"] or {}) or is_unreachable else f"{f.when(it)}: {' '.join(it['words'])}: {it['err'][-250:]!r}"
 
 

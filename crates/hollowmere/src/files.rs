@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use hollowmere_protocol::Founding;
 use hollowmere_sandbox::MODULE_BYTES_MAX;
 use rustix::fs::{Mode, OFlags};
@@ -27,8 +27,13 @@ pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
             "cannot read the founding record {shown}; get it from any witness, and pass --founding"
         )
     })?;
-    Founding::from_json(json.as_bytes())
+    parse_founding(json.as_bytes())
         .with_context(|| format!("{shown} is refused; get a sealed record"))
+}
+
+pub fn parse_founding(json: &[u8]) -> anyhow::Result<Founding> {
+    // The error's sentence holds its cause, which would be shown twice.
+    Founding::from_json(json).map_err(|error| anyhow!("{error}"))
 }
 
 /// Reads no more than a module may have, whatever the path leads to.

@@ -193,6 +193,17 @@ fn nothing_to_replay_is_not_a_success() {
 }
 
 #[test]
+fn the_fault_of_a_founding_record_is_said_once() {
+    let case = Case::new(None);
+    case.write("founding.json", String::new());
+    case.expect(
+        "verify --from whole",
+        false,
+        "record: EOF while parsing a value at line 1 column 0\n",
+    );
+}
+
+#[test]
 fn a_slip_in_the_name_of_an_output_destroys_no_key() {
     let case = Case::new(None);
     for name in ["a", "b", "c", "d"] {

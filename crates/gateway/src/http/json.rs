@@ -204,6 +204,9 @@ pub struct AppliedAction {
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub verb: Vec<u8>,
+    /// The same verb as the game describes it. Nodes before 0.2.0 leave this out.
+    #[serde(default)]
+    pub decoded_verb: Value,
     pub outcome: Value,
 }
 
@@ -213,6 +216,7 @@ impl AppliedAction {
             action: protocol::Domain::ACTION.hash_encoded(body),
             citizen: body.citizen,
             verb: body.verb.to_vec(),
+            decoded_verb: describer.verb(&body.verb),
             outcome: describer.outcome(outcome),
         }
     }

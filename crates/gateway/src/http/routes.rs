@@ -326,14 +326,23 @@ pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 
 impl Gateway {
     /// From then on, this node holds every tick that was certified before the call.
-    async fn confirm(&self) -> Result<(), Reason> {
-        self.feed().confirm().await.then_some(()).ok_or(Reason::NotReady)
+    async fn confirm(&self) -> Result<(), Problem> {
+        const HALTED: &str = "this node cannot show which tick is the newest: the world has \
+            halted, or the node is cut off from it";
+        if self.feed().confirm().await {
+            return Ok(());
+        }
+        let problem = Problem::from(Reason::NotReady);
+        Err(match &*self.summary().phase {
+            "opening" | "downloading" | "catching_up" | "joining" => problem,
+            _ => problem.saying(HALTED.into()),
+        })
     }
 
     /// The world's newest tick.
-    pub(super) async fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
+    pub(super) async fn newest(&self) -> Result<Arc<SavedTick>, Problem> {
         self.confirm().await?;
-        self.newest_held()
+        Ok(self.newest_held()?)
     }
 
     /// This node's newest tick, which is enough for questions about the past.

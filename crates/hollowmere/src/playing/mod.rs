@@ -118,7 +118,8 @@ impl Args {
             (Some(file), _) => is_wanted(files::read_founding(file)?)?,
             (None, Some(citizen)) => is_wanted(citizen.founding.clone().check()?)?,
             (None, None) => {
-                let read = |body: &[u8]| is_wanted(Founding::from_json(body)?).map(Answer::Good);
+                let read =
+                    |body: &[u8]| is_wanted(crate::files::parse_founding(body)?).map(Answer::Good);
                 let founding = ask(&given, None, "/v1/founding", read).await?;
                 if self.world.is_none() {
                     let id = founding.id();
