@@ -145,6 +145,7 @@ test("the explorer keeps what was typed, and the choice of a second key's host s
   expect(await type(ada, kind, "ArrowDown", "ArrowDown")).toBe("citizen");
   expect(await subject.inputValue()).toBe("1,2");
   expect(await type(ada, subject, ALL, ..."da", "Home", "A", "Enter")).toBe("Ada");
+  await ada.press(`Citizen ${(await stage.keyOf(ada)).citizen}`);
   await ada.page.getByRole("heading", { name: /: Ada$/ }).waitFor();
 
   await ada.press("Keys");

@@ -11,7 +11,7 @@ import { isWorkable, levelOf } from "./quests.ts";
 const WORK_TILES = 2;
 /** Work begins on the way. The margin is for a creature's steps. */
 const START_TILES = REACH - 2;
-const TILES_A_TICK = 2;
+export const TILES_A_TICK = 2;
 /** These come of acting before the last tick is known, or of others being quicker. An errand carries on after them. */
 const MISHAPS: Failure[] = ["blocked", "exhausted", "already_slain", "winded"];
 
@@ -36,37 +36,12 @@ type Work = Extract<Thing, { type: "resource" | "creature" }>;
 
 export class Errands {
   current: Errand | null = null;
-  /** Where the held keys point. */
-  #way: Tile | null = null;
-  /** How many ticks the last step by keyboard took from being sent to being applied. */
-  #lagTicks = 1;
   #strokesPending = 0;
+  /** Of any errand. An earlier one's may still carry the citizen off. */
+  #movesPending = 0;
 
   constructor(readonly game: Game) {
-    game.on("settled", () => (this.#way ? this.#step(this.#way, true) : this.#advance()));
-  }
-
-  /** Walks this way until told another, or null. */
-  steer(way: Tile | null): void {
-    this.#way = way;
-    if (way) this.#step(way, false);
-  }
-
-  /**
-   * The rules have no verb for stopping, so a held key sends a short walk in each tick: just long enough to last until
-   * the next one applies.
-   */
-  #step(way: Tile, isOnTick: boolean): void {
-    const { me, now, land } = this.game;
-    if (!me || this.game.health !== "live") return;
-    const here = walkPosition(me.walk, now + 1);
-    const tiles = TILES_A_TICK * this.#lagTicks;
-    const to = land.nextLeg(here, { x: here.x + tiles * way.x, y: here.y + tiles * way.y });
-    this.stop();
-    if (!to || distance(to, me.walk.to) === 0) return;
-    void this.game.act({ type: "move", to }).then((outcome) => {
-      if (isOnTick && outcome?.type === "moved") this.#lagTicks = Math.min(3, Math.max(1, outcome.started - now));
-    });
+    game.on("settled", () => this.#advance());
   }
 
   walkTo(goal: Tile): void {
@@ -110,7 +85,7 @@ export class Errands {
     const beside = { x: goal.x + Math.sign(here.x - goal.x), y: goal.y + Math.sign(here.y - goal.y) };
     const to = isBound ? null : land.nextLeg(here, thing && land.isOpen(beside.x, beside.y) ? beside : goal);
     if (to) this.#sendAlone(errand, { type: "move", to });
-    else if (!isWork || !isInReach) this.stop();
+    else if ((!isWork || !isInReach) && this.#movesPending === 0 && distance(here, me.walk.to) === 0) this.stop();
   }
 
   /** Once a thing is spent, the nearest other of its kind. With none near, the citizen waits for this one to return. */
@@ -152,8 +127,13 @@ export class Errands {
   }
 
   #sendAlone(errand: Errand, verb: Verb): void {
+    const moves = Number(verb.type === "move");
     errand.isWaiting = true;
-    void this.#send(errand, verb).then(() => (errand.isWaiting = false));
+    this.#movesPending += moves;
+    void this.#send(errand, verb).then(() => {
+      errand.isWaiting = false;
+      this.#movesPending -= moves;
+    });
   }
 
   async #send(errand: Errand, verb: Verb): Promise<void> {

@@ -75,7 +75,8 @@ export class KeyChanges {
 
   get isLendingKey(): boolean {
     return (
-      this.#announcing.has("add_key") || this.game.deeds.own.some(({ verb, fate }) => verb.type === "add_key" && !fate)
+      this.#announcing.has("add_key") ||
+      this.game.deeds.own.some(({ verb, fate }) => verb.type === "add_key" && !verb.owner && !fate)
     );
   }
 
@@ -94,6 +95,7 @@ export class KeyChanges {
   /** Whether the player would still have the citizen if this browser forgot all its keys of it. */
   get mayForget(): boolean {
     if (this.isReplacingKey) return false;
+    if (this.game.passkeys.isCovered) return true;
     const [{ me }, keys] = [this.game, this.#held];
     // Without a record, any of them may be the owner's.
     const needed = me ? [bestKey(me, [this.game.key!, ...keys]) ?? []].flat() : keys.filter(({ isLent }) => !isLent);

@@ -30,10 +30,14 @@ export interface Saved {
   backedUpKeys?: Hex[];
   /** Earlier versions of the page noted only the last of those. */
   backedUp?: Hex;
+  /** The public keys of the passkeys that were made or used here. */
+  passkeys?: Hex[];
   /** The tips that the player has followed or put away. */
   lessons: string[];
   /** Citizens whose speech is hidden. */
   muted: number[];
+  /** Citizens whose lines are never folded. */
+  unfolded?: number[];
 }
 
 /** Of the changes alone, since different certificates can prove the same change. */

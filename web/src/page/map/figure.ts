@@ -26,14 +26,14 @@ export class Figure {
   #facing: number;
   #shakenAt = -Infinity;
   /** Citizens on one tile stand a little apart, or a crowd would look like one person. */
-  readonly #offset: Tile;
+  readonly offset: Tile;
 
   constructor(
     public thing: Thing,
     readonly land: Land,
   ) {
     const spread = thing.type === "citizen" ? 0.55 : 0.1;
-    this.#offset = { x: (scatter(thing.id, 1) - 0.5) * spread, y: (scatter(thing.id, 2) - 0.5) * spread };
+    this.offset = { x: (scatter(thing.id, 1) - 0.5) * spread, y: (scatter(thing.id, 2) - 0.5) * spread };
     this.#facing = thing.id % 2 && thing.type !== "plot" && thing.type !== "resource" ? -1 : 1;
   }
 
@@ -63,7 +63,7 @@ export class Figure {
       tile = { x: from.x + (to.x - from.x) * share, y: from.y + (to.y - from.y) * share };
     } else tile = thing.tile;
 
-    const [x, y] = [tile.x + this.#offset.x, tile.y + this.#offset.y];
+    const [x, y] = [tile.x + this.offset.x, tile.y + this.offset.y];
     this.isMoving = x !== this.at.x || y !== this.at.y;
     if (!this.isMoving) return;
     if (x !== this.at.x && this.#sprite) this.#facing = Math.sign(x - this.at.x);

@@ -4,7 +4,8 @@ import { AREA_TILES, creatureHealth, CREATURES, distance, isFree, partySize, REC
 import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
-import { SPEECH_TICKS, type Game } from "../game.ts";
+import type { Game } from "../game.ts";
+import { SPEECH_TICKS } from "../hearing.ts";
 import { isClosedAlready } from "../orders.ts";
 import { nextStep } from "../quests.ts";
 import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
@@ -15,6 +16,7 @@ import { findCovers, firstClear, isAtArrow } from "./clearing.ts";
 import { Clock } from "./clock.ts";
 import { Figure } from "./figure.ts";
 import { Frames } from "./frames.ts";
+import { Ghost } from "./ghost.ts";
 import { listenToKeys } from "./keyboard.ts";
 import { Labels } from "./labels.ts";
 import { listenToPointers } from "./pointers.ts";
@@ -38,6 +40,7 @@ export class MapView {
   readonly #camera = new Camera();
   readonly #screen = new Screen();
   readonly #labels = new Labels();
+  readonly #ghost = new Ghost();
   readonly #figures = new Map<number, Figure>();
   readonly #chunks: Chunks;
   readonly #clock: Clock;
@@ -77,7 +80,7 @@ export class MapView {
       click: (point) => this.#handleClick(point),
       zoom: (factor) => this.#camera.zoomBy(factor),
     });
-    listenToKeys((way) => game.errands.steer(way));
+    listenToKeys((way) => game.steering.steer(way));
     game.on("change", () => (this.#covers = null));
     game.on("tick", () => this.#handleTick());
     game.on("outcome", (outcome) => this.#handleOutcome(outcome));
@@ -223,7 +226,11 @@ export class MapView {
       stamps.push({ sprite: this.#sprites.get(`mark ${name}`, () => MARKS[name]), x, y, depth });
     const errand = this.game.errands.current;
     if (own) mark("own", own.at, -10);
-    if (errand && own) {
+    const ghost = own && this.#ghost.stamp(this.game.steering.ghostAt(nowMs), own, this.#sprites, nowMs);
+    if (ghost) {
+      stamps.push(ghost);
+      mark("pending", ghost, -10);
+    } else if (errand && own) {
       mark(
         errand.isCertified ? "certified" : "pending",
         this.#figures.get(errand.target ?? -1)?.at ?? errand.goal,
@@ -268,7 +275,7 @@ export class MapView {
     for (const figure of own ? [own, ...people] : people) {
       const { thing } = figure;
       if (thing.type !== "citizen" || !thing.speech || now - thing.speech.at > SPEECH_TICKS) continue;
-      if (this.game.saved.muted.includes(thing.id)) continue;
+      if (this.game.hearing.hides(thing.id)) continue;
       if (labels.put("speech", thing.id, thing.speech.text, this.#above(figure, 24)) && ++speeches >= SPEECHES_MAX)
         break;
     }

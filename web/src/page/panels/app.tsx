@@ -11,6 +11,7 @@ import { plainText } from "../words.ts";
 import { Offers } from "./barter.tsx";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
+import { Folded } from "./folded.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
 import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
 import { Keys, SignIn } from "./keys.tsx";
@@ -33,6 +34,7 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   travel: { label: "Travel", Body: Travel },
   proofs: { label: "Proofs", Body: Explorer, isPublic: true },
   person: { label: "Citizen", Body: Person },
+  folded: { label: "Folded lines", Body: Folded },
   keys: { label: "Keys", Body: Keys },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };

@@ -42,7 +42,7 @@ export function Offers({ game }: Props) {
     if (thing.type !== "citizen" || !isOpenTo(thing.offer, game.saved.citizen!, game.now)) continue;
     if (wasUncovered(game, thing.id, thing.offer!)) continue;
     const isShown = game.panel === "person" && game.person?.id === thing.id;
-    if (!isShown && !game.saved.muted.includes(thing.id)) makers.push(thing);
+    if (!isShown && !game.hearing.isMuted(thing.id) && !game.hearing.floods.isFlooding(thing.id)) makers.push(thing);
   }
   return (
     <>

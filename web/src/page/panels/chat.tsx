@@ -1,7 +1,9 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
+import type { Line } from "../floods.ts";
 import { nextStep } from "../quests.ts";
 import { plainText } from "../words.ts";
+import { FoldedCount } from "./folded.tsx";
 import type { Props } from "./parts.tsx";
 
 export function Chat({ game }: Props) {
@@ -30,6 +32,7 @@ export function Chat({ game }: Props) {
   }, []);
   return (
     <form class="chat" onSubmit={say}>
+      <FoldedCount game={game} />
       <Log game={game} />
       {bytes > SPEECH_BYTES_MAX && (
         <p class="alert" role="alert">
@@ -54,8 +57,9 @@ export function Chat({ game }: Props) {
 /** Follows the newest line. While the reader has scrolled back, its lines are held as they were. */
 function Log({ game }: Props) {
   const list = useRef<HTMLOListElement>(null);
-  const [held, hold] = useState<typeof game.lines | null>(null);
-  const lines = (held ?? game.lines).filter(({ id }) => !game.saved.muted.includes(id));
+  const [held, hold] = useState<Line[] | null>(null);
+  const { hearing } = game;
+  const lines = (held ?? hearing.lines).filter(({ id }) => !hearing.isMuted(id));
   useLayoutEffect(() => {
     if (!held) list.current!.scrollTop = list.current!.scrollHeight;
   }, [lines.at(-1), lines.length, held]);
@@ -63,7 +67,7 @@ function Log({ game }: Props) {
     // A scroll is reported in the next frame, by which the chat may have gone.
     if (!list.current) return;
     const { scrollHeight, scrollTop, clientHeight } = list.current;
-    hold(scrollHeight - scrollTop - clientHeight < 8 ? null : (held ?? [...game.lines]));
+    hold(scrollHeight - scrollTop - clientHeight < 8 ? null : (held ?? hearing.lines));
   };
   return (
     <>
@@ -72,7 +76,8 @@ function Log({ game }: Props) {
           <li key={line} class={line.id === game.saved.citizen ? "own" : ""}>
             <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
               <bdi>{line.name}</bdi>
-            </button>{" "}
+            </button>
+            {hearing.sharedNames.has(line.name) && <small title="Another citizen has this name too">#{line.id}</small>}{" "}
             <bdi>{line.text}</bdi>
           </li>
         ))}

@@ -20,6 +20,7 @@ const HINTS: Record<Link["kind"], string> = {
   citizen: "An id, or a name in sight",
   entity: "Its id",
 };
+const NAMESAKES_SHOWN = 50;
 const ACTION_ID = /^[0-9a-f]{64}$/;
 const SIGNED_ACTION = /^([0-9a-f]{2}){100,}$/;
 const UNREADABLE = "Something that this page is too old to read";
@@ -40,8 +41,12 @@ function nameOf(game: Game, id: number, tick: number): string {
   return thing?.type === "citizen" && isSameHolder ? `${thing.name} (${id})` : `Citizen ${id}`;
 }
 
-/** What to put in a link, or why there is nothing to look up. */
-function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: string } | { trouble: string } {
+/** What to put in a link, or why there is nothing to look up. A name is not unique, so it gives ids to choose from. */
+function subjectOf(
+  game: Game,
+  kind: Link["kind"],
+  text: string,
+): { subject: string } | { trouble: string } | { namesakes: number[] } {
   if (kind === "action") {
     const subject = text.toLowerCase();
     const isAction = ACTION_ID.test(subject) || SIGNED_ACTION.test(subject);
@@ -53,13 +58,25 @@ function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: str
     return isNoId ? { trouble: `There is no such id. The last is ${figure(LAST_ID)}.` } : { subject: `${number}` };
   }
   if (kind === "tick") return { trouble: "A tick is a whole number." };
-  const named = [...game.things.values()].find((thing) => thing.type === "citizen" && thing.name === text);
-  return named ? { subject: `${named.id}` } : { trouble: "Nobody in sight has that name." };
+  const named = [...game.things.values()].filter((thing) => thing.type === "citizen" && thing.name === text);
+  return named.length ? { namesakes: named.map(({ id }) => id) } : { trouble: "Nobody in sight has that name." };
 }
+
+const Namesakes = ({ ids, choose }: { ids: number[]; choose(id: number): void }) => (
+  <div class="entries" role="group" aria-label="Citizens of that name">
+    <p class="quiet">
+      {ids.length === 1 ? "One citizen in sight has" : `${figure(ids.length)} citizens in sight have`} that name.
+      Anybody can take any name, so check the number.
+    </p>
+    {ids.slice(0, NAMESAKES_SHOWN).map((id) => (
+      <button onClick={() => choose(id)}>Citizen {id}</button>
+    ))}
+  </div>
+);
 
 export function Explorer({ game }: Props) {
   const link = currentLink();
-  const [draft, setDraft] = useState<{ kind: Link["kind"]; text: string; trouble?: string }>({
+  const [draft, setDraft] = useState<{ kind: Link["kind"]; text: string; trouble?: string; namesakes?: number[] }>({
     kind: "tick",
     text: "",
   });
@@ -67,7 +84,7 @@ export function Explorer({ game }: Props) {
   const find = (event: Event) => {
     event.preventDefault();
     const found = draft.text.trim() || !link ? subjectOf(game, draft.kind, draft.text.trim()) : null;
-    setDraft({ ...draft, trouble: undefined, ...found });
+    setDraft({ kind: draft.kind, text: draft.text, ...found });
     if (found && "subject" in found) go(`${draft.kind}/${found.subject}`);
     setRound(round + 1);
   };
@@ -93,7 +110,12 @@ export function Explorer({ game }: Props) {
         <button class="button">Find</button>
       </form>
       {draft.trouble && <p class="error">{draft.trouble}</p>}
-      {link ? (
+      {draft.namesakes ? (
+        <Namesakes
+          ids={draft.namesakes}
+          choose={(id) => (setDraft({ ...draft, namesakes: undefined }), go(`citizen/${id}`))}
+        />
+      ) : link ? (
         <>
           <button class="link" onClick={() => go("")}>
             ← Back to the newest
@@ -111,6 +133,7 @@ function View({ game, link }: ViewProps) {
   const { kind, subject } = link;
   const checked = subjectOf(game, kind, subject);
   if ("trouble" in checked) return <p class="error">{checked.trouble}</p>;
+  if ("namesakes" in checked) return <Namesakes ids={checked.namesakes} choose={(id) => go(`citizen/${id}`)} />;
   const Body =
     kind === "action"
       ? ACTION_ID.test(checked.subject)

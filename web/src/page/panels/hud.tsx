@@ -1,13 +1,14 @@
 // What is always on screen while playing.
 
 import { useMemo, useRef, useState } from "preact/hooks";
-import { citizenHealth, GOODS, healthMax, ITEMS, lookOf, QUESTS, SLOTS } from "../../client/index.ts";
+import { citizenHealth, GOODS, healthMax, ITEMS, liveKey, lookOf, QUESTS, SLOTS } from "../../client/index.ts";
 import type { Good, Goods, Look } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
 import { isStep, type Deed } from "../deeds.ts";
 import { faceOf } from "../map/figure.ts";
 import { isClosedAlready } from "../orders.ts";
+import { passkeyObstacle } from "../passkeys.ts";
 import { claim, isClaim, isClaimPending, nextStep, questOf } from "../quests.ts";
 import { deedInWords, figure, goodsInWords } from "../words.ts";
 import { backUp } from "./keys.tsx";
@@ -136,12 +137,14 @@ export function Tip({ game }: Props) {
   const [isKeyPutOff, putKeyOff] = useState(false);
   const { quest } = game.me!.career;
   const isNew = (lesson: string) => !game.saved.lessons.includes(lesson);
+  const mayAddPasskey = !passkeyObstacle() && liveKey(game.me!, game.publicKey!)?.owner;
   const tip = [
     {
       isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff && game.keys.keyToSave,
       text: "Only this browser has your key. Save a copy, or you could lose your citizen.",
-      label: "Save my key",
-      follow: () => backUp(game),
+      ...(mayAddPasskey
+        ? { label: "Keep it safe", follow: () => game.show("keys") }
+        : { label: "Save my key", follow: () => backUp(game) }),
       putOff: () => putKeyOff(true),
     },
     {

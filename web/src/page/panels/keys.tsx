@@ -8,6 +8,8 @@ import type { Hex } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { short } from "../words.ts";
 import { ActButton, download, OnceButton, type Props } from "./parts.tsx";
+import { PasskeySection, PasskeySignIn } from "./passkeys.tsx";
+import { Copy, QrCode } from "./share.tsx";
 
 const SECRET = /^[0-9a-f]{64}$/;
 const CODE = /^(\d{1,8})-([0-9a-f]{64})(?:-(\d{1,16}))?$/;
@@ -61,6 +63,7 @@ export function SignIn({ game }: Props) {
   return (
     <div class="sign-in">
       {game.offeredCode && secret && <p>This link signs you in as citizen {citizen}. Go on only if you made it.</p>}
+      {!game.offeredCode && <PasskeySignIn game={game} check={check} />}
       <form class="row" onSubmit={submit}>
         <input
           type="password"
@@ -91,41 +94,12 @@ export function SignIn({ game }: Props) {
   );
 }
 
-/** Where the clipboard is not allowed, as over plain http, the text is shown to be copied by hand. */
-function Copy({ text, label, copied }: { text: string; label: string; copied?: () => void }) {
-  const [state, setState] = useState<"ready" | "copied" | "shown">("ready");
-  const copy = async () => {
-    try {
-      await navigator.clipboard.writeText(text);
-      setState("copied");
-      copied?.();
-    } catch {
-      setState("shown");
-    }
-  };
-  if (state === "shown") {
-    return (
-      <input
-        readOnly
-        aria-label={label}
-        value={text}
-        onFocus={(event) => event.currentTarget.select()}
-        onCopy={copied}
-      />
-    );
-  }
-  return (
-    <button class="button plain" onClick={copy}>
-      {state === "copied" ? "Copied" : label}
-    </button>
-  );
-}
-
 /** The other page gets a key of its own, which cannot change keys and can be revoked here. */
 function SecondKey({ game, lent }: Props & { lent: Pair }) {
   // With the query, which may be what names the world.
   const here = new URL(`.${location.search}`, location.href).href;
   const [page, setPage] = useState(here);
+  const [isScanned, setScanned] = useState(false);
   const link = `${page}#key/${codeOf(game, lent)}`;
   const pages = new Set([here, ...game.gateways.map((url) => `${url}/`)]);
   return (
@@ -149,7 +123,12 @@ function SecondKey({ game, lent }: Props & { lent: Pair }) {
         <button class="button plain" onClick={() => saveKeyFile(game, lent, `-${lent.public.slice(0, 8)}`)}>
           Save file
         </button>
+        <button class="button plain" onClick={() => setScanned(!isScanned)}>
+          {isScanned ? "Hide QR code" : "Show QR code"}
+        </button>
       </div>
+      {isScanned && <QrCode link={link} />}
+      {isScanned && <p class="quiet">Scan this with your phone's camera. Whoever sees it can play and spend as you.</p>}
     </div>
   );
 }
@@ -208,7 +187,7 @@ export function Keys({ game }: Props) {
     <>
       <p>
         You are citizen <b data-citizen>{game.saved.citizen}</b>. Your key file or code signs you in on any witness's
-        page. Nobody can give it back if it is lost, and whoever has a copy can act as you.
+        page, and whoever has a copy can act as you.
       </p>
       <div class="row">
         <button class="button" disabled={!keyToSave} onClick={() => backUp(game)}>
@@ -224,9 +203,11 @@ export function Keys({ game }: Props) {
         )}
       </div>
       {isReplacingKey && <p class="quiet">Your key is being replaced. You can save it once a tick has settled that.</p>}
-      <h3>Play somewhere else</h3>
+      <PasskeySection game={game} isOwner={isOwner} />
+      <h3>Play on a phone, or somewhere else</h3>
       <p class="quiet">
-        A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys.
+        A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys. It
+        comes as a link, a file or a QR code.
       </p>
       {game.keys.lentKeys.map((lent) => (
         <SecondKey game={game} lent={lent} key={lent.public} />
@@ -242,7 +223,13 @@ export function Keys({ game }: Props) {
             <div>
               <code>{short(key.public)}</code>{" "}
               <small>
-                {[key.owner && "owner", key.public === game.publicKey && "this browser"].filter(Boolean).join(", ")}
+                {[
+                  key.owner && "owner",
+                  game.passkeys.holds(key.public) && "passkey",
+                  key.public === game.publicKey && "this browser",
+                ]
+                  .filter(Boolean)
+                  .join(", ")}
               </small>
             </div>
             {key.public !== game.publicKey && (
@@ -253,7 +240,11 @@ export function Keys({ game }: Props) {
           </li>
         ))}
       </ul>
-      <p class="quiet">If your key file has got out, replace the key. Copies of the old one stop working.</p>
+      <p class="quiet">
+        If your key file has got out, replace the key. Copies of the old one stop working.
+        {game.passkeys.holds(game.publicKey!) &&
+          " So does the passkey that you signed in with: add a new one afterwards."}
+      </p>
       <button
         class={isReplacingKey && !game.hasEnded ? "button pending" : "button"}
         disabled={!isOwner}

@@ -15,6 +15,7 @@ export function Person({ game }: Props) {
   const tiles = at && own && distance(at, game.land.position(own, game.now));
   const look = seen?.type === "citizen" ? seen.look : NO_GEAR;
   const isMuted = game.saved.muted.includes(id);
+  const isUnfolded = Boolean(game.saved.unfolded?.includes(id));
   return (
     <>
       <div class="person">
@@ -45,7 +46,7 @@ export function Person({ game }: Props) {
         <button class="button plain" disabled={!at} onClick={() => game.errands.walkTo(at!)}>
           Walk over
         </button>
-        <button class="button plain" onClick={() => game.mute(id, !isMuted)}>
+        <button class="button plain" onClick={() => game.mark("muted", [id], !isMuted)}>
           {isMuted ? "Unmute" : "Mute"}
         </button>
         <a class="link" href={`#citizen/${id}`}>
@@ -55,6 +56,10 @@ export function Person({ game }: Props) {
           Watch
         </a>
       </div>
+      <label class="quiet">
+        <input type="checkbox" checked={isUnfolded} onChange={() => game.mark("unfolded", [id], !isUnfolded)} /> Never
+        fold their lines in a flood
+      </label>
       {isMuted && <p class="quiet">This browser hides what they say and offer. They are not told.</p>}
     </>
   );

@@ -1,0 +1,54 @@
+// What the player hears of those in sight: all that is neither muted nor folded.
+
+import type { Thing } from "../client/index.ts";
+import { Floods, type Line } from "./floods.ts";
+import type { Game } from "./game.ts";
+
+export const SPEECH_TICKS = 12;
+
+export class Hearing {
+  readonly floods = new Floods((citizen) => this.isTrusted(citizen));
+  /** The names in the chat that more than one citizen has, in the chat or in sight. */
+  sharedNames = new Set<string>();
+
+  constructor(readonly game: Game) {}
+
+  get lines(): Line[] {
+    return this.floods.shown;
+  }
+
+  isMuted(citizen: number): boolean {
+    return this.game.saved.muted.includes(citizen);
+  }
+
+  isTrusted(citizen: number): boolean {
+    const { saved } = this.game;
+    return citizen === saved.citizen || Boolean(saved.unfolded?.includes(citizen));
+  }
+
+  /** Whether the citizen's speech is kept off the map. */
+  hides(citizen: number): boolean {
+    return this.isMuted(citizen) || this.floods.hides(citizen);
+  }
+
+  handleThings(now: number, things: Thing[], before: Map<number, Thing>): void {
+    const lines: Line[] = [];
+    for (const thing of things) {
+      if (thing.type !== "citizen" || !thing.speech) continue;
+      const { id, name, speech } = thing;
+      const old = before.get(id);
+      // Of someone who has just come into sight, only fresh words are heard.
+      const isNew = old?.type === "citizen" ? old.speech?.at !== speech.at : now - speech.at <= SPEECH_TICKS;
+      if (!isNew || this.isMuted(id)) continue;
+      // Several lines that were said in one tick come as one speech.
+      for (const text of speech.text.split("\n")) lines.push({ id, name, at: now, text });
+    }
+    this.floods.hear(now, lines);
+
+    const speakers = new Map(this.lines.map(({ name, id }) => [name, id]));
+    const named = [...this.lines, ...things.filter((thing) => thing.type === "citizen")];
+    this.sharedNames = new Set(
+      named.filter(({ name, id }) => (speakers.get(name) ?? id) !== id).map(({ name }) => name),
+    );
+  }
+}

@@ -1,0 +1,94 @@
+// Which lines the chat folds, for scripts of several kinds.
+
+import { expect, test } from "vitest";
+import { Floods, type Line } from "../src/page/floods.ts";
+
+const [ME, FRIEND, SPAMMERS] = [1, 2, 100];
+
+type Script = (tick: number) => [id: number, text: string][];
+
+/** `count` citizens, each with a new text in every so many ticks. */
+const crowd =
+  (count: number, everyTicks: number, from = 50): Script =>
+  (tick) =>
+    Array.from({ length: tick < from ? 0 : count }, (_, at) => at)
+      .filter((at) => (tick + at) % everyTicks === 0)
+      .map((at) => [SPAMMERS + at, `Scam number ${at} of tick ${tick}`]);
+
+/** Two people take turns, with a line in every 10 ticks. */
+const talk: Script = (tick) => (tick % 10 ? [] : [[tick % 20 ? ME : FRIEND, `As I said in tick ${tick}`]]);
+
+function run(scripts: Script[], trusted = [ME], ticks = 300) {
+  const floods = new Floods((id) => trusted.includes(id));
+  const [said, seen] = [[] as Line[], new Set<Line>()];
+  for (let at = 0; at < ticks; at++) {
+    const lines = scripts.flatMap((script) => script(at)).map(([id, text]) => ({ id, at, name: "Ada", text }));
+    said.push(...lines);
+    floods.hear(at, lines);
+    floods.shown.forEach((line) => seen.add(line));
+  }
+  const isSpam = ({ id }: Line) => id >= SPAMMERS;
+  return {
+    floods,
+    lost: said.filter((line) => !isSpam(line) && !floods.shown.includes(line)).length,
+    spamKept: floods.shown.filter(isSpam).length,
+    spamEverSeen: [...seen].filter(isSpam).length,
+  };
+}
+
+test("a lively room of six is not folded, nor are its greetings or a quick run of lines", () => {
+  const greetings: Script = (tick) => (tick < 6 ? [[10 + tick, "Hello!"]] : []);
+  const runOn: Script = (tick) => (tick >= 100 && tick < 106 ? [[20, `And another thing, number ${tick}`]] : []);
+  const room: Script = (tick) => (tick % 2 ? [] : [[10 + ((tick / 2) % 6), `What about stone ${tick}?`]]);
+  const { floods, lost } = run([greetings, runOn, room]);
+  expect([lost, floods.report]).toEqual([0, []]);
+});
+
+test.each<[string, Script, number, number]>([
+  ["30 citizens in every tick", crowd(30, 1), 0, 0],
+  ["one citizen in every tick", crowd(1, 1), 0, 7],
+  ["one citizen in every third tick", crowd(1, 3), 0, 13],
+  ["30 citizens at a person's pace", crowd(30, 6), 0, 10],
+  ["1,000 citizens with a line a minute", crowd(1_000, 100), 0, 10],
+  [
+    "one text in many spellings",
+    (tick) => (tick % 4 ? [] : [[SPAMMERS + tick, `Frée COINS${"!".repeat(tick)} here`]]),
+    2,
+    2,
+  ],
+])("%s cannot push a line of a conversation out", (_, script, kept, everSeen) => {
+  const { lost, spamKept, spamEverSeen } = run([talk, script]);
+  expect([lost, spamKept]).toEqual([0, kept]);
+  expect(spamEverSeen).toBeLessThanOrEqual(everSeen);
+});
+
+test.each([42, 49, 51])(
+  "a first line in tick %i, near the start of a flood, is shown once the flooders are known",
+  (at) => {
+    expect(run([crowd(30, 1), (tick) => (tick === at ? [[FRIEND, "Is anybody here?"]] : [])]).lost).toBe(0);
+  },
+);
+
+test("the end of a din stays folded", () => {
+  expect(run([(tick) => (tick < 80 ? crowd(30, 6)(tick) : [])]).spamKept).toBe(0);
+});
+
+test("copying a line does not fold the original", () => {
+  const parrots: Script = (tick) =>
+    talk(tick - 1).flatMap(([, text]) => [0, 1, 2].map((at): [number, string] => [SPAMMERS + at, text]));
+  expect(run([talk, parrots]).lost).toBe(0);
+});
+
+test("a crowd that was heard before its din folds all who are not trusted", () => {
+  const warmUp: Script = (tick) => (tick < 30 ? [[SPAMMERS + tick, "Hi"]] : []);
+  const scripts = [talk, warmUp, crowd(30, 6)];
+  expect(run(scripts).lost).toBeGreaterThan(0);
+  expect(run(scripts, [ME, FRIEND])).toMatchObject({ lost: 0, spamKept: 30 });
+});
+
+test("a flooder is heard again once it has rested, and is then no longer reported", () => {
+  const burst: Script = (tick) => (tick < 20 || tick === 60 ? [[SPAMMERS, `Line ${tick}`]] : []);
+  const { floods } = run([burst], [ME], 61);
+  expect([floods.shown.map(({ text }) => text), floods.report[0]!.count]).toEqual([["Line 60"], 20]);
+  expect(run([burst]).floods.report).toEqual([]);
+});
