@@ -58,6 +58,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
 | [one-click](one-click.md) | Does a click get as much from a tick as a script? |
+| [walking](walking.md) | How does a key get an answer at once, when the citizen moves only with a tick? |
+| [folding-floods](folding-floods.md) | How does a conversation stay readable beside a spam script? |
+| [passkeys](passkeys.md) | How does a citizen outlive its browser? |
 | [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
 | [what-the-page-stores](what-the-page-stores.md) | Which world may a link choose, and what outlives a reload or a full storage? |
 | [python-client](python-client.md) | How small can a client be that still verifies everything? |

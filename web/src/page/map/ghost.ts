@@ -8,6 +8,8 @@ import type { Sprites, Stamp } from "./sprites.ts";
 
 const STRIDE_MS = 460;
 const ALPHA = 0.7;
+/** In front of all that is in the world, so that no tree hides the answer to a key. */
+const DEPTH = 1e8;
 
 export class Ghost {
   #last: Tile | null = null;
@@ -23,6 +25,6 @@ export class Ghost {
     const stride = distance(at, last) > 0 ? Math.round(Math.sin((2 * Math.PI * nowMs) / STRIDE_MS)) : 0;
     const picture = () => ghostOf(citizen(faceOf(own.thing.id), stride, NO_GEAR));
     const sprite = sprites.get(`ghost ${own.thing.id} ${stride}`, picture, this.#facing);
-    return { sprite, ...at, depth: at.y - 0.01, alpha: ALPHA };
+    return { sprite, ...at, depth: DEPTH, alpha: ALPHA };
   }
 }

@@ -229,7 +229,7 @@ export class MapView {
     const ghost = own && this.#ghost.stamp(this.game.steering.ghostAt(nowMs), own, this.#sprites, nowMs);
     if (ghost) {
       stamps.push(ghost);
-      mark("pending", ghost, -10);
+      mark("pending", ghost, ghost.depth - 1);
     } else if (errand && own) {
       mark(
         errand.isCertified ? "certified" : "pending",
