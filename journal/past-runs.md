@@ -138,3 +138,12 @@ An earlier measurement of what the fixes since d66bea8a cost, on the whole `box-
 | 772ccc7c | 1,336, 1,287, **1,864** | 508, 488, **868** | 1,995, 1,943, 1,996 |
 
 At 83a8c63, `box-deep` waited 1,286, 1,303 and 1,283 ms, with 0.58 of 93ed34e's processor time.
+
+## 93ed34e, the first version, and builds before d6542d4
+
+At 93ed34e, `box-deep` waited 1,416, 1,313 and 1,260, with ticks of 503 to 612. `box-peak`, `wire-peak` and `wire-harsh` left over 1% of their actions uncertified. So did `full-internet`, after a first phase of 1,382.
+78a7014, the first version, waited 1,823 in `box-peak` on a machine with IFMA.
+
+Builds before d6542d4, on a network without loss, failed at 90,000 actions a second, and at 30,000 on machines of 2 cores. The plot is of such a build and network. Its CometBFT validators shared one machine.
+
+![The slowest 1%'s wait for a verified receipt, against the load](../bench/latency.svg)

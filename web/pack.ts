@@ -15,7 +15,9 @@ const stage = mkdtempSync(join(tmpdir(), "hollowmere-pack-"));
 try {
   execFileSync("npx", ["tsc", "--project", "tsconfig.pack.json", "--outDir", join(stage, "lib")], { stdio: "inherit" });
   for (const file of ["LICENSE-APACHE", "LICENSE-MIT"]) cpSync(`../${file}`, join(stage, file));
-  cpSync("README.md", join(stage, "README.md"));
+  // A link to another file of the repository would be dead in the package, so only its words stay.
+  const readme = readFileSync("README.md", "utf8").replace(/\[([^[\]]*)\]\((?!https?:|#)[^)]*\)/g, "$1");
+  writeFileSync(join(stage, "README.md"), readme);
   const files = readdirSync(stage, { recursive: true, encoding: "utf8" }).filter((file) => file.endsWith(".js"));
   const code = files.map((file) => readFileSync(join(stage, file), "utf8")).join("");
   const imported = Object.entries(dependencies).filter(([dependency]) => code.includes(`from "${dependency}`));

@@ -8,6 +8,9 @@ const STORY: &str = r#"
     "$XTASK" dist --program "$PROGRAM" --out "$PWD/dist"
     (cd dist && sha256sum --check SHA256SUMS)
     ls "dist/hollowmere-$VERSION.tgz" "dist/hollowmere-$VERSION-py3-none-any.whl"
+    tar -xOzf "dist/hollowmere-$VERSION.tgz" package/README.md > readmes
+    python3 -m zipfile --extract dist/*.whl wheel && cat wheel/*.dist-info/METADATA >> readmes
+    test -z "$(grep -P '\]\((?!https?:|#)' readmes)"
 
     mkdir -p root/var/lib/dpkg root/etc unpacked
     dpkg="dpkg --root=$PWD/root --log=dpkg.log --force-script-chrootless --force-depends --force-not-root"
