@@ -53,6 +53,9 @@ test.each(Object.entries({ desktop: DESKTOP, phone: PHONE }))(
 test("a second passkey leaves the first, and with one the browser may forget its key", async () => {
   const ada = await stage.enter("Ada", named(stage.url));
   const authenticator = await attachAuthenticator(ada, { isSynced: false });
+  // A citizen who has earned something is safe for ever, so both passkeys say the same about it.
+  await ada.say("Hello");
+  await ada.hears("Hello");
   const { citizen } = await stage.keyOf(ada);
   await ada.press("Keys");
   expect(await button(ada, "Log out and forget key").isEnabled()).toBe(false);

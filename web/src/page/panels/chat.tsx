@@ -77,7 +77,9 @@ function Log({ game }: Props) {
             <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
               <bdi>{line.name}</bdi>
             </button>
-            {line.id !== game.saved.citizen && hearing.sharedNames.has(line.name) && <small title="Another citizen has this name too">#{line.id}</small>}{" "}
+            {line.id !== game.saved.citizen && hearing.sharedNames.has(line.name) && (
+              <small title="Another citizen has this name too">#{line.id}</small>
+            )}{" "}
             <bdi>{line.text}</bdi>
           </li>
         ))}
