@@ -24,8 +24,9 @@ pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
 pub(crate) const UPDATE_BYTES: u64 = 3_750;
 const ACTION_BYTES: u64 = 60;
-/// A spectator's update has no record and no receipts.
-const SPECTATOR_BYTES: u64 = 3_000;
+/// The same for a spectator, and for a player at a relay, which passes each action on only once. With 250,000 online
+/// an update has 2.7 kB. A gateway whose streams are dearer [offers fewer places](crate::bearing).
+const STREAM_BYTES: u64 = 3_000;
 /// So many take about half of a core.
 const STREAMS_PER_CORE: u64 = 8_000;
 /// Every stream can have a large update waiting, and none is cut off for that.
@@ -129,9 +130,14 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// A relay's defaults, which have room for 18,000 spectators.
+    /// A relay's defaults, which have an open file for each stream that the usual link bears.
     pub fn for_relay() -> Self {
-        Self { is_relay: true, connections: 19_000, ..Self::default() }
+        Self { is_relay: true, connections: 19_500, ..Self::default() }
+    }
+
+    /// The open files that are kept from players: for a node's disks and peers, or for a relay's lookups at followers.
+    pub fn own_files(&self) -> u32 {
+        if self.is_relay { 500 } else { 1_000 }
     }
 
     /// In the newest committee that is known.
@@ -148,12 +154,16 @@ impl Limits {
         let set = |limit: Option<u32>, unit: u64| limit.map(|limit| u64::from(limit) * unit);
 
         let player_bytes_per_s = set(self.player_mb_per_s, MB).unwrap_or(link);
-        let copies = if self.is_follower || self.is_relay { 1 } else { witnesses - 1 };
-        let updates = if self.is_relay { link } else { link / 2 };
-        // A quarter of the link is left for votes, packets' headers and followers, and usual updates take at most half of a witness's.
-        let borne = (link * 3 / 4 / per_s(UPDATE_BYTES + ACTION_BYTES * copies))
-            .min(set(self.player_mb_per_s, MB).unwrap_or(updates) / per_s(UPDATE_BYTES))
-            .min(STREAMS_PER_CORE * cores);
+        // A quarter of the link is left for votes, packets' headers, logins and followers.
+        let fitting = |bytes: u64| (link * 3 / 4 / per_s(bytes)).min(STREAMS_PER_CORE * cores);
+        let borne = if self.is_relay {
+            fitting(STREAM_BYTES).min(player_bytes_per_s / per_s(STREAM_BYTES))
+        } else {
+            // Usual updates take at most half of the link.
+            let copies = if self.is_follower { 1 } else { witnesses - 1 };
+            fitting(UPDATE_BYTES + ACTION_BYTES * copies)
+                .min(set(self.player_mb_per_s, MB).unwrap_or(link / 2) / per_s(UPDATE_BYTES))
+        };
         // A bare quorum must have room for everybody. If files are what is short, most go to newcomers.
         let survivors = if self.is_follower { witnesses } else { quorum };
         let players = set(self.players, 1).unwrap_or(borne * survivors / witnesses);
@@ -169,8 +179,7 @@ impl Limits {
         Bounds {
             players,
             streams,
-            spectators: set(self.spectators, 1)
-                .unwrap_or((link * 3 / 4 / per_s(SPECTATOR_BYTES)).min(STREAMS_PER_CORE * cores)),
+            spectators: set(self.spectators, 1).unwrap_or(fitting(STREAM_BYTES)),
             files,
             players_at_ease: players / 16,
             network_places: (NETWORK_PLACES / witnesses).max(8).min(players.div_ceil(4)),

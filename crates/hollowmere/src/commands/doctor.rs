@@ -67,7 +67,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         ("sync", sync_times_ms(&config.log_folder).map_or_else(unwritable, judge_sync)),
         ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
         ("archive", own::check_archive(&config).await),
-        ("open files", judge_open_files(node::raise_open_files_limit(), config.limits.connections)),
+        ("open files", judge_open_files(node::raise_open_files_limit(), &config.limits)),
     ];
     show(&findings)
 }
@@ -285,8 +285,9 @@ fn judge_room(state_mb: u64, log_mb: u64, first_state_mb: u64) -> Finding {
     }
 }
 
-fn judge_open_files(limit: u64, connections: u32) -> Finding {
-    let needed = u64::from(connections) + u64::from(crate::node::OWN_FILES);
+fn judge_open_files(limit: u64, limits: &hollowmere_gateway::Limits) -> Finding {
+    let connections = limits.connections;
+    let needed = u64::from(connections) + u64::from(limits.own_files());
     match limit >= needed {
         true => Finding::Good(format!("{limit}, enough for {connections} connections")),
         false => Finding::Doubt(format!(
@@ -313,7 +314,7 @@ mod tests {
         says(text, "local SSD");
         let Bad(text) = judge_room(25_000, 9000, 20_000) else { panic!() };
         says(text, "give it 30000");
-        let Doubt(text) = judge_open_files(1024, 18_000) else { panic!() };
+        let Doubt(text) = judge_open_files(1024, &Default::default()) else { panic!() };
         says(text, "LimitNOFILE to 19000");
     }
 }

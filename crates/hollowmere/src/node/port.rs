@@ -8,7 +8,7 @@ use hollowmere_gateway::{Gateway, Limits, LinkServer, Serving};
 use hollowmere_protocol::keys::SecretKey;
 use tokio::net::TcpListener;
 
-use super::{OWN_FILES, cannot_listen, config::Config, raise_open_files_limit};
+use super::{cannot_listen, config::Config, raise_open_files_limit};
 use crate::remote::offer_link;
 
 pub struct Ports {
@@ -22,7 +22,7 @@ pub struct Ports {
 /// Or whoever filled the public port would leave the node no way to open its own files.
 pub fn within_open_files(mut limits: Limits) -> Limits {
     let files = u32::try_from(raise_open_files_limit()).unwrap_or(u32::MAX);
-    let connections_max = files - OWN_FILES.min(files / 2);
+    let connections_max = files - limits.own_files().min(files / 2);
     if limits.connections > connections_max {
         tracing::warn!(connections_max, "the limit on open files lowers `connections`");
         limits.connections = connections_max;

@@ -70,7 +70,7 @@ impl Gateway {
         costs: Arc<Costs>,
         players: Option<u32>,
     ) -> Self {
-        let limits = Limits { players, is_relay: true, ..Limits::default() };
+        let limits = Limits { players, ..Limits::for_relay() };
         Self::serve(process, (relay.feed(), Behind::Relay(relay.clone())), costs, limits)
     }
 

@@ -18,7 +18,7 @@ pub(super) async fn check(config: &Config, founding: &Founding) -> Vec<(&'static
         ("card", check_card(config, founding)),
         ("urls", check_urls(config, founding).await),
         ("history", check_history(config)),
-        ("open files", judge_open_files(open_files, config.limits.connections)),
+        ("open files", judge_open_files(open_files, &config.limits)),
     ]
 }
 
