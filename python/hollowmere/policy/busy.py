@@ -130,7 +130,7 @@ class Busy:
             ticks = CLEARING_TICKS
         else:
             ticks = SHUT_TICKS // min(spell.shut_doors + 1, 2) if spell.shared or may_deliver else 0
-        singles_out = is_news and is_picky and not is_clearing and not is_full and spell.shared >= PICKY_RECEIPTS
+        singles_out = is_news and is_picky and not is_clearing and spell.shared >= PICKY_RECEIPTS
         if singles_out or (has_failed and now >= spell.shut_at + ticks * self._tick_ms):
             return "blocking"
         return "slow" if is_news and now >= spell.began_at + SHARING_TICKS_MAX * self._tick_ms else None

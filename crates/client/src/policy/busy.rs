@@ -188,8 +188,7 @@ impl Busy {
         } else {
             0
         };
-        let singles_out =
-            is_news && is_picky && !is_clearing && !is_full && shared >= PICKY_RECEIPTS;
+        let singles_out = is_news && is_picky && !is_clearing && shared >= PICKY_RECEIPTS;
         let is_shut = singles_out || (has_failed && now >= shut_at + ticks * self.tick_ms);
         let is_lasting = is_news && now >= began_at + SHARING_TICKS_MAX * self.tick_ms;
         if is_shut { Some(Blame::Blocking) } else { is_lasting.then_some(Blame::Slow) }

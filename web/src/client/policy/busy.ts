@@ -127,7 +127,7 @@ export class Busy {
     const hasFailed = failingTicks >= Math.max(FAILING_TICKS - shutDoors, 1);
     let ticks = shared > 0 || mayDeliver ? SHUT_TICKS / Math.min(shutDoors + 1, 2) : 0;
     if (isFull || isClearing) ticks = isFull && this.#hasDelivered ? SHARING_TICKS_MAX : CLEARING_TICKS;
-    const singlesOut = isNews && isPicky && !isClearing && !isFull && shared >= PICKY_RECEIPTS;
+    const singlesOut = isNews && isPicky && !isClearing && shared >= PICKY_RECEIPTS;
     if (singlesOut || (hasFailed && now >= shutAt + ticks * this.tickMs)) return "blocking";
     return isNews && now >= beganAt + SHARING_TICKS_MAX * this.tickMs ? "slow" : null;
   }
