@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -11,6 +12,7 @@ import pytest
 from test_witnesses import story
 
 from hollowmere import Client, Closed, Fate, Key, client, layouts, stream
+from hollowmere.link import Link
 from hollowmere.policy import Input
 from hollowmere.scenes import Doubt
 from hollowmere.verifier import Found, Tick
@@ -169,6 +171,21 @@ async def test_a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_clo
     with pytest.raises(Doubt):
         handle_own(tick(last + 20))
     assert town.client.tick.number == last + 8
+
+
+@pytest.mark.parametrize(("wall_s", "monotonic_s", "is_refused"), [(0.5, 0.5, True), (10, 10, False), (10, 0, False)])
+@story
+async def test_a_skip_is_refused_if_it_proves_that_the_first_tick_was_old(
+    monkeypatch: pytest.MonkeyPatch, wall_s: float, monotonic_s: float, is_refused: bool
+) -> None:
+    clocks = Mock(time=Mock(side_effect=[0, wall_s]), monotonic=Mock(side_effect=[0, monotonic_s]))
+    monkeypatch.setattr("hollowmere.link.time", clocks)
+    own = Link(Mock(founding=Mock(record=Mock(tick_ms=600))), "http://w0", Mock())
+    own.task.cancel()
+    verifier = Mock(last=None, verify=Mock(side_effect=[tick(10), tick(28)]))
+    verifier.last = own._verify(verifier, Mock())
+    with pytest.raises(Doubt) if is_refused else nullcontext():
+        assert own._verify(verifier, Mock()).number == 28
 
 
 @story

@@ -832,6 +832,19 @@ test.each([
   ]);
 });
 
+test("a witness that begins with an old tick and then skips costs no tick", async () => {
+  for (let i = 0; i < 17; i++) script.certify();
+  script.witnesses[0]!.stuckAt = START;
+  // By our slow clock, that tick is young.
+  vi.setSystemTime(FOUNDING.boundaryMs(START + 2));
+  await play();
+  expect(ticks).toEqual([START]);
+  script.witnesses[0]!.stuckAt = Infinity;
+  script.serve();
+  await pass(3);
+  expect(ticks).toEqual(everyTick());
+});
+
 test("far behind, a caller that asked for every tick gets them", async () => {
   await play(true);
   await fallBehind();

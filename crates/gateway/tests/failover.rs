@@ -206,6 +206,29 @@ fn whoever_waits_out_a_halt_among_a_third_that_stays_cut_off_is_back_within_ten_
     }
 }
 
+/// `journal/bugs/stale-first-tick.md`
+#[test]
+fn a_gateway_that_begins_with_an_old_tick_and_then_skips_costs_no_tick() {
+    for (age, slow_ms) in [(17, 0), (22, 0), (30, 6000)] {
+        let mut town = Town::new(4, 1, 1);
+        (town.act_every_ms, town.people[0].is_asleep) = (0, true);
+        town.run(30_000);
+        let first = town.stage.newest() - age;
+        town.moods[0] = Mood::CutOff(first);
+        let config = Config::new(Follow::Citizen(0), None, vec![0, 1, 2, 3]);
+        town.people[0].slow_ms = slow_ms;
+        let now = town.people[0].clocks(town.now);
+        town.people[0] = Person::new(Client::new(town.stage.founding.fresh().into(), config, now));
+        town.people[0].slow_ms = slow_ms;
+        town.run(300);
+        assert_eq!(town.people[0].client.seen().unwrap().tick(), first);
+        town.moods[0] = Mood::Honest;
+        town.run(3000);
+        assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+        assert_eq!(town.people[0].ticks_skipped, 0, "{age}");
+    }
+}
+
 #[test]
 fn a_link_that_lags_makes_no_client_skip_that_the_other_has_kept_close() {
     let mut town = Town::new(4, 1, 1);

@@ -6,7 +6,7 @@ use crate::{
     policy::Input, verify::verify_certificate,
 };
 use hollowmere_protocol::{
-    Epoch, Handover, HandoverError, Tick,
+    Epoch, Founding, Handover, HandoverError, Tick,
     api::{self, Follow, Goodbye, Hello, Refusal, Reply, Request, Resume, Update, Wait},
     decode,
 };
@@ -171,6 +171,9 @@ impl Client {
             self.told_time = Some((told_ms, now.instant));
             return Err(Trouble::Withholding);
         }
+        if wire.next.is_none() {
+            wire.first = Some((tick, now));
+        }
         let due = wire.next.replace(tick.saturating_add(1)).unwrap_or(tick);
         if tick != due && !api::may_skip(due, wire.skip_from.unwrap_or(Tick::MAX), tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
@@ -178,6 +181,10 @@ impl Client {
         // This link was far behind, but through the other one the client was not.
         if tick != due && last.is_some_and(|last| last + 1 < tick && tick <= last + api::SKIP_TICKS)
         {
+            return Err(Trouble::Stale);
+        }
+        // The gateway has made that gap itself. The next hello resumes, and so asks for those ticks.
+        if tick != due && wire.first.is_some_and(|it| was_old(it, (tick, now), &self.founding)) {
             return Err(Trouble::Stale);
         }
         let age_ms = small(self.age(tick, now).as_millis() as u64);
@@ -234,4 +241,13 @@ impl Client {
         self.told_time
             .map_or(0, |(ms, at)| ms.saturating_add((now.instant - at).as_millis() as u64))
     }
+}
+
+/// Whether a later tick proves that the first was no longer young when it came. No tick is certified before its
+/// boundary, so that takes only the time between the two, and no clock needs to be right. The wall clock counts too,
+/// since the monotonic one stands still while a device sleeps.
+fn was_old((first, then): (Tick, Now), (later, now): (Tick, Now), founding: &Founding) -> bool {
+    let by_wall_ms = now.wall.0.saturating_sub(then.wall.0);
+    let passed_ms = by_wall_ms.max((now.instant - then.instant).as_millis() as u64);
+    later.since(first) > api::YOUNG_TICKS + passed_ms / u64::from(founding.tick_ms)
 }

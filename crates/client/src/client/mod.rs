@@ -44,6 +44,8 @@ struct Wire {
     fillers_owed: u8,
     /// The tick that it must send next, once that is known.
     next: Option<Tick>,
+    /// The tick with which it began, and when, if the gateway chose that one.
+    first: Option<(Tick, Now)>,
     /// The number of the open ping.
     ping: Option<u64>,
     /// `None` until it has been sent a list of names.
@@ -319,6 +321,7 @@ impl Client {
                     owes_record: false,
                     fillers_owed: 0,
                     next,
+                    first: None,
                     ping,
                     naming: None,
                 });

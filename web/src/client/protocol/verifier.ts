@@ -11,7 +11,7 @@ import { areaOfRecord } from "./records.ts";
 import { areasAround, census, Meter, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
-const YOUNG_TICKS = 6;
+export const YOUNG_TICKS = 6;
 const SKIP_TICKS = 16n;
 /** The `skip_from` of a hello that wants no tick skipped. */
 export const EVERY_TICK = 2n ** 64n - 1n;
