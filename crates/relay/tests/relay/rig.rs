@@ -217,7 +217,8 @@ pub async fn until<T>(look: impl Fn() -> Option<T>) -> T {
     .await
 }
 
-/// The very bytes of the replies up to the next update or recall, without statuses.
+/// The very bytes of the replies up to the next update or recall. Statuses go by the time, and fillers by what the kernel
+/// has sent twice, so both are left out.
 pub async fn frames(stream: &mut Raw) -> Vec<Bytes> {
     let mut frames = Vec::new();
     loop {
@@ -225,7 +226,7 @@ pub async fn frames(stream: &mut Raw) -> Vec<Bytes> {
             continue;
         };
         match decode(&frame).unwrap() {
-            Reply::Status(_) => {}
+            Reply::Status(_) | Reply::Filler => {}
             Reply::Named(_) | Reply::Handover(_) => frames.push(frame),
             Reply::Goodbye(goodbye) => panic!("{goodbye:?}"),
             _ => return [frames, vec![frame]].concat(),
