@@ -308,6 +308,9 @@ impl<C: Connection> Conversation<'_, C> {
             is_current,
             &*delivery.feed.ticks(),
         );
+        // Whoever looks for another gateway must not settle on a second relay of the same silent witness.
+        let is_silent = delivery.feed.silence() > delivery.feed.founding().tick_length();
+        let status = status.and_then(|it| if is_silent { Err(Goodbye::NotReady) } else { Ok(it) });
         if status == Err(Goodbye::NotReady) {
             places.keep_turn(sender, &hello, now);
         }

@@ -97,6 +97,16 @@ fn count_displaced(guests: &[Guest]) -> usize {
 }
 
 #[test]
+fn a_relay_of_four_cores_has_places_for_12_000_newcomers_or_18_000_spectators_among_any_seats() {
+    for witnesses in [4, 6, 63, 64] {
+        let Bounds { players, streams, spectators, files, memory_bytes, .. } =
+            bounds(witnesses, Limits { cores: 4, ..Limits::for_relay() });
+        assert!(players >= 12_000 && spectators >= 18_000, "{players}, {spectators}");
+        assert!(streams.max(spectators) < files && memory_bytes < 1 << 30);
+    }
+}
+
+#[test]
 fn a_rush_waits_in_order_and_displaces_nobody_even_behind_a_shared_address() {
     let house = House::of(1_000);
     let mut inside = house.fill(940);

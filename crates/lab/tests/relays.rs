@@ -1,5 +1,7 @@
 //! Players and spectators behind relays that die, pause, lie, drop and stall, in simulated time.
 
+use std::collections::BTreeSet;
+
 use hollowmere_lab::{
     bots::record::What,
     check::{Promise, Report},
@@ -81,6 +83,41 @@ fn a_bad_relay_costs_its_players_time_and_no_action() {
         assert_eq!(restarts.len(), usize::from(harm.contains("kill")));
         assert!(restarts.iter().all(|&seconds| seconds < 5.0));
     });
+}
+
+/// Witness 1 falls silent. Returns how long the last of its players took to dial another gateway, and the wait's p99.
+fn fall_silent(relays: u32, harm: &str) -> (u64, u64) {
+    let fault = format!("[[fault]]\nat_s = 7\nfor_s = 8\nwho = {{ ids = [1] }}\ndo = '{harm}'");
+    let played = play(relays, &fault);
+    let from_ms = played.faults.faults[0].started_ms;
+    let (mut staying, mut delays_ms) = (BTreeSet::new(), Vec::new());
+    for it in played.bots.iter().filter(|it| it.at_ms < from_ms + 8_000) {
+        let (is_hit, after_ms) = (it.witness % 4 == 1, it.at_ms.saturating_sub(from_ms));
+        match it.what {
+            What::Chose if is_hit => {
+                assert!(after_ms < 600, "{harm}: a player moved to the same witness");
+                staying.insert(it.citizen);
+            }
+            What::Dialled if after_ms > 0 && staying.remove(&it.citizen) => {
+                delays_ms.push(after_ms)
+            }
+            What::Chose | What::LoggedOff => _ = staying.remove(&it.citizen),
+            _ => {}
+        }
+    }
+    assert!(staying.is_empty() && delays_ms.len() >= 20, "{harm}: {staying:?} stayed");
+    (delays_ms.into_iter().max().unwrap(), judge(&played).phases[1].wait_ms.p99.unwrap())
+}
+
+/// `journal/relay-trials.md`
+#[test]
+fn players_doubt_the_relays_of_a_silent_witness_as_soon_as_they_would_doubt_that_witness() {
+    let runs = [(0, "pause"), (2, "pause"), (2, "kill")].into_par_iter();
+    let runs: Vec<_> = runs.map(|(relays, harm)| fall_silent(relays, harm)).collect();
+    println!("{runs:?}");
+    for &(doubt_ms, wait_ms) in &runs[1..] {
+        assert!(doubt_ms <= runs[0].0 + 50 && wait_ms <= 2_600, "{runs:?}");
+    }
 }
 
 #[test]

@@ -16,6 +16,10 @@ use std::{
 
 /// Waking another worker for fewer would cost more than it saves.
 const STREAMS_PER_WORKER_MIN: usize = 256;
+/// A heartbeat says that the witness lives, so after a longer [silence](crate::Feed::silence) it waits for the witness's
+/// next word. A relay asks for one ten times a second, and clients give a heartbeat 500 ms.
+const SILENCE_MAX: Duration = Duration::from_millis(200);
+const SILENCE_POLL: Duration = Duration::from_millis(25);
 
 pub trait Clock: Send + Sync {
     /// Monotonic.
@@ -57,6 +61,8 @@ impl Delivery {
             if new_tick.is_some() {
                 let began = self.scheduler.lock().round.as_ref().map(|round| round.began);
                 begin_at = begin_at.min(began.map_or(now, |began| began + round_min));
+            } else if now >= begin_at && newest.is_some() && self.feed.silence() > SILENCE_MAX {
+                begin_at = now + SILENCE_POLL;
             }
             if now >= begin_at {
                 if newest > announced {

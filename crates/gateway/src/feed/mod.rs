@@ -16,7 +16,7 @@ use hollowmere_protocol::{
     api::SurroundingsUpdate,
     merkle::{Path, Proof},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub trait Feed: Send + Sync {
     fn founding(&self) -> &Arc<Founding>;
@@ -35,6 +35,12 @@ pub trait Feed: Send + Sync {
 
     /// As [`crate::Source::confirm`].
     fn confirm(&self) -> BoxFuture<'static, bool>;
+
+    /// For how long a relay has heard nothing from its witness. Its gateway passes that silence on, so that players
+    /// doubt it as soon as they would doubt the witness itself.
+    fn silence(&self) -> Duration {
+        Duration::ZERO
+    }
 
     fn lane_load(&self) -> LaneLoad;
 

@@ -2,9 +2,12 @@
 //!
 //! Its certificates stay true, since it can forge none.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -144,6 +147,10 @@ impl Feed for CheatingFeed {
 
     fn confirm(&self) -> BoxFuture<'static, bool> {
         self.0.feed.confirm()
+    }
+
+    fn silence(&self) -> Duration {
+        self.0.feed.silence()
     }
 
     fn lane_load(&self) -> LaneLoad {

@@ -1,10 +1,15 @@
 //! A relay's machine, and its link to its witness. The link loses nothing, and is back once both ends are.
+//! As with a real one, only silence tells the relay of its witness's death.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic::Context};
 use futures::future::BoxFuture;
+use hollowmere_network::links::followers::SILENCE_MAX;
 use hollowmere_relay::{Line, Phase, Relay, Topic, Workers};
 use parking_lot::Mutex;
 
@@ -43,6 +48,23 @@ struct Link {
     process: Process,
     dock: Arc<Mutex<Option<Arc<Dock>>>>,
     hop: Duration,
+    heard_at: Mutex<Option<SystemTime>>,
+}
+
+impl Link {
+    async fn exchange(&self, topic: Topic, request: Bytes) -> Option<Bytes> {
+        self.process.sleep(self.hop).await;
+        let dock = self.dock.lock().clone()?;
+        let answer = dock.ask(topic, request).await;
+        self.process.sleep(self.hop).await;
+        answer
+    }
+
+    /// Whether the witness is gone, and the link has not timed out yet.
+    fn is_dying(&self) -> bool {
+        let is_recent = |at| self.process.current() < at + SILENCE_MAX;
+        !self.is_linked() && self.heard_at.lock().is_some_and(is_recent)
+    }
 }
 
 impl Line for Link {
@@ -52,10 +74,13 @@ impl Line for Link {
 
     fn ask(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
         Box::pin(async move {
-            self.process.sleep(self.hop).await;
-            let dock = self.dock.lock().clone()?;
-            let answer = dock.ask(topic, request).await;
-            self.process.sleep(self.hop).await;
+            let answer = self.exchange(topic, request).await;
+            if answer.is_some() {
+                *self.heard_at.lock() = Some(self.process.current());
+            }
+            while answer.is_none() && self.is_dying() {
+                self.process.sleep(SILENCE_MAX / 20).await;
+            }
             answer
         })
     }
@@ -107,7 +132,12 @@ impl RelayMachine {
             Process::begin(context.with_attribute("life", self.starts.len()), &life);
         let costs = Costs::new(process.child("costs"), setup.scale, &Network::default());
         let (dock, hop) = (Arc::default(), plan.workload.network.path_of_relay().hop);
-        let link = Link { process: process.child("link"), dock: Arc::clone(&dock), hop };
+        let link = Link {
+            process: process.child("link"),
+            dock: Arc::clone(&dock),
+            hop,
+            heard_at: None.into(),
+        };
         let timer = Timer { process: process.child("timer"), costs: costs.clone() };
         let founding = Arc::new(plan.founding.fresh());
         let relay = Relay::new(founding, Box::new(link), Box::new(timer), Workers::default());

@@ -34,7 +34,8 @@ use std::{
 };
 
 const VERSIONS: &[&str] = &["hollowmere-follower/1"];
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A link ends after so long without a packet.
+pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 const KEEP_ALIVE: Duration = Duration::from_millis(500);
 /// Asked for each socket, each way. The kernel gives what its settings allow.
 const BUFFER_BYTES: usize = 4 << 20;

@@ -8,7 +8,7 @@ use hollowmere_gateway::{
     Refusals, Sender, Summary, Ticks, Upstream, news_of,
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, api::Reason};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub struct RelayFeed(Arc<Relay>);
 
@@ -41,6 +41,11 @@ impl Feed for RelayFeed {
 
     fn confirm(&self) -> BoxFuture<'static, bool> {
         self.0.confirm()
+    }
+
+    fn silence(&self) -> Duration {
+        let heard_at = *self.0.heard_at.lock();
+        self.0.clock.now() - heard_at
     }
 
     fn lane_load(&self) -> LaneLoad {

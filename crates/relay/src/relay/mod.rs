@@ -31,7 +31,7 @@ use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hollowmere_gateway::{Clock, Lookup, LookupAnswer};
-use hollowmere_host::watch;
+use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{Epoch, Founding, Handover, decode, encode};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -66,6 +66,8 @@ pub struct Relay {
     /// The tick after those, until its certificate comes.
     upcoming: watch::Sender<Option<Arc<Outcome>>>,
     standing: watch::Sender<standing::Standing>,
+    /// When the witness last answered anything about the feed.
+    heard_at: Mutex<Instant>,
     followed: Mutex<followed::Followed>,
     confirms: Queue<oneshot::Sender<bool>>,
     fetches: Queue<fetches::Fetch>,
@@ -92,6 +94,7 @@ impl Relay {
             held: watch::Sender::default(),
             upcoming: watch::Sender::default(),
             standing: watch::Sender::default(),
+            heard_at: Mutex::default(),
             followed: Mutex::default(),
             confirms: Queue::new(WAITING_MAX),
             fetches: Queue::new(WAITING_MAX),
@@ -135,6 +138,7 @@ impl Relay {
     async fn ask<T: BorshDeserializeBounded>(&self, request: Request, span: Duration) -> Option<T> {
         let answer = self.line.ask(Topic::Feed, encode(&request).into());
         let answer = within(&*self.clock, span, answer).await??;
+        *self.heard_at.lock() = self.clock.now();
         self.counters.lock().feed_bytes += answer.len() as u64;
         decode(&answer).ok()
     }
