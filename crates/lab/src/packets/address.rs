@@ -5,7 +5,6 @@ use std::net::Ipv4Addr;
 use hollowmere_protocol::EntityId;
 
 pub const CITIZENS: &str = "10.0.0.0/8";
-pub const RELAYS: &str = "172.18.0.0/16";
 pub const LAB_AND_ATTACKERS: &str = "172.17.0.0/16";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -35,30 +35,18 @@ const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Shared {
     links: Arc<Links>,
-    /// The witnesses', the relays' and the lab's. Then, if there are relays, `spread` more for each relay and for the lab.
+    /// The witnesses', the relays' and the lab's. Then the lab's further one for each relay, since one thread could not
+    /// read all that so many bots send.
     devices: Vec<SyncDevice>,
-    spread: usize,
     began_at: Instant,
     effort: Mutex<Effort>,
     is_stopped: AtomicBool,
 }
 
 impl Shared {
-    pub fn new(
-        network: &Network,
-        witnesses: usize,
-        devices: Vec<SyncDevice>,
-        spread: usize,
-    ) -> Self {
+    pub fn new(network: &Network, witnesses: usize, devices: Vec<SyncDevice>) -> Self {
         let (links, began_at) = (Arc::new(Links::new(network, witnesses)), Instant::now());
-        Self {
-            links,
-            devices,
-            spread,
-            began_at,
-            effort: Mutex::default(),
-            is_stopped: false.into(),
-        }
+        Self { links, devices, began_at, effort: Mutex::default(), is_stopped: false.into() }
     }
 
     pub fn device_of(&self, party: Party) -> usize {
@@ -68,18 +56,14 @@ impl Shared {
         }
     }
 
-    /// One that leads back to the sender, since a kernel may be set to insist on that.
     fn device_for(&self, packet: &Packet) -> &SyncDevice {
         let (own, relays) = (self.device_of(packet.to), self.links.relays());
-        let spread =
-            |turn: usize| relays.end + 1 + (own - relays.start) * self.spread + turn % self.spread;
-        &self.devices[match (packet.from, packet.to) {
-            (Party::Citizen(id), Party::Relay(_)) | (Party::Relay(_), Party::Citizen(id)) => {
-                spread(id as usize)
+        match packet.from {
+            Party::Relay(number) if own == relays.end => {
+                &self.devices[own + 1 + number - relays.start]
             }
-            (Party::Relay(_), Party::Lab | Party::Attacker) => spread(0),
-            _ => own,
-        }]
+            _ => &self.devices[own],
+        }
     }
 
     pub fn sample(&self) -> Sample {

@@ -21,7 +21,6 @@ use std::{
 };
 
 pub use address::Party;
-use address::{CITIZENS, RELAYS};
 use anyhow::{Context, Result, bail};
 use forward::{Forwarder, Shared};
 pub use namespace::Namespace;
@@ -38,31 +37,23 @@ pub struct PacketNetwork {
 }
 
 impl PacketNetwork {
-    /// The `threads` that forward packets run on the calling thread's cores. As many more carry what relays and bots
-    /// send each other.
+    /// The `threads` that forward packets run on the calling thread's cores.
     pub fn start(network: &Network, witnesses: usize, seed: u64, threads: usize) -> Result<Self> {
         let relays = network.relays.clone().map(Party::Relay);
         let parties = (0..witnesses).map(Party::Witness).chain(relays.clone()).chain([Party::Lab]);
         let (namespaces, mut devices): (Vec<_>, Vec<_>) =
             parties.map(Namespace::create).collect::<Result<_>>()?;
-        let first_count = devices.len();
-        // One thread could not carry a relay's round, and votes and actions would wait behind what it had not read.
-        let crowds = relays.map(|relay| (relay, CITIZENS));
-        let crowds = crowds.chain((!network.relays.is_empty()).then_some((Party::Lab, RELAYS)));
-        for (namespace, (party, block)) in namespaces[witnesses..].iter().zip(crowds) {
-            devices.extend(namespace.add_devices(party, block, threads)?);
+        for relay in relays {
+            devices.push(namespaces.last().expect("the lab has one").add_device_for(relay)?);
         }
-        let shares = [0..first_count, first_count..devices.len()].into_iter().flat_map(|all| {
-            all.clone()
-                .take(threads)
-                .map(move |first| Vec::from_iter((first..all.end).step_by(threads)))
-        });
-        let shared = Arc::new(Shared::new(network, witnesses, devices, threads));
-        let start = |(own, number): (Vec<usize>, u64)| {
-            let forwarder = Forwarder::new(shared.clone(), own, seed ^ number << 56);
+        let count = devices.len();
+        let shared = Arc::new(Shared::new(network, witnesses, devices));
+        let start = |number: usize| {
+            let own = (number..count).step_by(threads).collect();
+            let forwarder = Forwarder::new(shared.clone(), own, seed ^ (number as u64) << 56);
             thread::Builder::new().name("packets".into()).spawn(move || forwarder.run())
         };
-        let forwarders = shares.zip(0..).map(start).collect::<Result<_, _>>()?;
+        let forwarders = (0..threads.min(count)).map(start).collect::<Result<_, _>>()?;
         Ok(Self { namespaces, shared, forwarders })
     }
 

@@ -55,27 +55,18 @@ impl Namespace {
         thread::spawn(create).join().ok().context("making a network namespace panicked")?
     }
 
-    /// So many more devices for `own`, over which the kernel spreads the packets for the addresses in `block`.
-    /// Those between two addresses all take the same one, and so keep their order.
-    pub(super) fn add_devices(
-        &self,
-        own: Party,
-        block: &str,
-        count: usize,
-    ) -> Result<Vec<SyncDevice>> {
+    /// Another device in the lab's namespace, to which it routes the packets for this party.
+    pub(super) fn add_device_for(&self, party: Party) -> Result<SyncDevice> {
+        let (to, from) = (party.address(), Party::Lab.address());
+        let name = format!("{DEVICE}{}", to.to_bits() as u16);
+        let script = format!(
+            "link set {name} mtu {PACKET_BYTES_MAX} txqueuelen {DEVICE_PACKETS_MAX} up
+             route add {to}/32 dev {name} src {from} congctl cubic\n"
+        );
         let add = || {
-            let (mut devices, mut links, mut hops) = (Vec::new(), String::new(), String::new());
-            for name in (0..count).map(|number| format!("{DEVICE}{number}")) {
-                let device = DeviceBuilder::new().name(&name).build_sync()?;
-                device.set_nonblocking(true)?;
-                devices.push(device);
-                links += &format!(
-                    "link set {name} mtu {PACKET_BYTES_MAX} txqueuelen {DEVICE_PACKETS_MAX} up\n"
-                );
-                hops += &format!(" nexthop dev {name}");
-            }
-            let route = format!("route add {block} src {} congctl cubic{hops}\n", own.address());
-            Ok(run_ip(&(links + &route)).map(|()| devices))
+            let device = DeviceBuilder::new().name(&name).build_sync()?;
+            device.set_nonblocking(true)?;
+            Ok(run_ip(&script).map(|()| device))
         };
         self.within(add)?
     }

@@ -2,8 +2,7 @@
 
 use std::{
     io::{Read, Write},
-    net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket},
-    time::Duration,
+    net::{Ipv4Addr, TcpListener, TcpStream},
 };
 
 use nix::sys::socket::{getsockopt, sockopt};
@@ -43,28 +42,6 @@ fn a_stream_of_small_packets_meets_the_witnesss_queue_and_arrives_whole() {
     let Traffic { bytes, passed, dropped } = links[1][0].players;
     assert!(bytes > 100_000 && bytes <= 1_500 * passed && dropped > 0, "{links:?}");
     assert_eq!(links[0][0].players.passed + links[1][0].peers.passed, 0);
-}
-
-#[test]
-fn a_relay_reaches_every_party_although_its_packets_are_spread_over_devices() {
-    let network = Network { relays: 2..4, ..Network::default() };
-    let packets = PacketNetwork::start(&network, 2, 1, 3).unwrap();
-    let bind = |party: Party| {
-        let socket =
-            packets.namespace(party).within(|| UdpSocket::bind((party.address(), 80))).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(60))).map(|()| socket).unwrap()
-    };
-    let relays = [2, 3].map(|number| bind(Party::Relay(number)));
-    for other in (0..20)
-        .map(Party::Citizen)
-        .chain([Party::Witness(1), Party::Lab, Party::Attacker])
-        .map(bind)
-    {
-        for (from, to) in relays.iter().flat_map(|relay| [(relay, &other), (&other, relay)]) {
-            from.send_to(b"hello", to.local_addr().unwrap()).unwrap();
-            assert_eq!(to.recv_from(&mut [0; 9]).unwrap(), (5, from.local_addr().unwrap()));
-        }
-    }
 }
 
 #[test]
