@@ -547,4 +547,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
-| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | open |
+| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | fixed |

@@ -75,9 +75,6 @@ On a quiet machine of 32 cores, before that change, a relay added **26, 27 and 2
 
 ## Still open
 
-- **After a witness is killed, players wait up to 10 s in `box-relays`.** The likely cause was reasoned, not tested. A relay takes 2 s to notice, and up to 0.8 s more to say goodbye, and it swallows actions meanwhile, whereas a killed witness resets its players' connections at once.
-  That backlog then hits the other doors together, and `busy` makes clients hold their older actions back. The simulator's link fails at once, and it does not show the wait.
-  A shorter timeout would drop all players at every stall of the link. A TCP connection from the witness, whose reset tells of its death, would not.
 - Proofs of no receipt are needed only for updates that are not packed. Asking for them only then would save about a quarter of a large feed.
 - Forged actions reach the witness, where each costs a check until its stream is cut off.
 - A relay's witness is its only source, and gives only its word that it is current.

@@ -2,7 +2,7 @@
 
 **Decision.** The lab runs the shipped relay, in trials and in the simulator, and the same checker judges the run. A relay's faults are logged apart from the witnesses', so they excuse no late tick.
 **Reason.** A relay has no key. If its death or its lies could harm the world, that would be a bug.
-**Result.** A relay adds 26 ms, and restarts in 4 s. `box-relays` misses both limits on the wait, and the cause of the larger miss is not known.
+**Result.** A relay adds 26 ms, and restarts in 4 s. `box-relays` keeps its limit through the failures, since a relay passes its witness's silence on. It misses the limit for the calm phase, on a machine whose cores the lab fills.
 
 ## How it is built
 
@@ -55,15 +55,47 @@ For about 14 s after `box-relays` killed its witness, actions waited 4 to 10 s t
 | relays and 100 Mbit/s | 2,146 |
 | no relays | 1,296 |
 
-So relays seem to be part of it, and the simulator lacks whatever it is. None of these suspects was tested:
+We suspected held batches, the witness's estimate of its uplink, and the brake. Then the bots' records and each lane's share, room and pace were traced, at 7b5f6938 with the larger places.
+The brake had been repaired meanwhile, and the gap was down to 4 s, with a p99 of 2,471 ms. That repair is the likely cause of the first 10 s, but the two builds were not run in turn.
+The uplink's pace never moved, and the cap fell by a quarter for 2 s. What was left:
 
-- A relayed batch is held until the door has decided all its actions, and only so many batches are under way.
-- A batch that cannot pay its rate at once is refused as `busy`.
-- The witness's estimate of its uplink may fall beside a dead peer.
-- The brake may lower the cap.
+| s after the kill | |
+| --- | --- |
+| 0 to 2 | Both of its relays swallow actions, send heartbeats and accept hellos. Half of their players find the tick overdue, and one in seven of those picks the other relay. |
+| 2.0 | The link times out, and 10,692 actions get `not_ready`. |
+| 2.3 | The next heartbeat is a goodbye, and 5,667 players move. |
+| 4.1 | The last of their actions have receipts. 6,099 have waited over 2.6 s, nine in ten of them sent at those two relays. |
+
+| Option | |
+| --- | --- |
+| Say goodbye after 600 ms of silence | Not built. Every stall of a witness would empty its relays, past the clients' budget of connections. |
+| A TCP connection or an ICMP error that tells of the death | Not built. It would save a second more after a kill, and nothing after a loss of power or a partition. |
+| **Pass the silence on:** no heartbeat, and no new stream | Players treat the relay as they would a paused witness: they keep it, and try a second gateway. |
+
+In the simulator, with a paused witness, the wait's p99 is 1,704 ms without relays. With them it fell from 2,635 to 1,838 ms, and the last player doubts its relay after 1,039 ms, where it doubts a witness after 1,027.
+The first form of that test allowed relays 100 ms more than witnesses, which they miss by 34. A move to a relay also fetches each missed tick from its witness.
+The simulator had not shown the gap because a dead witness's link failed at once there. It now falls silent for 2 s.
+
+## The calm phase
+
+50,000 streams get each tick at once, so the lab's forwarders, the relays and the bots need about 10 core-seconds within a third of a second. The witnesses share those cores.
+They execute a tick in 60 to 220 ms, and in about 20 when a round is missing. Their closing batches must leave 170 to 205 ms before the boundary, where the distance explains 110.
+
+**A wrong guess:** that each relay's one forwarder was the bottleneck. 80d86b71 spreads a relay's packets over all 16, apart from those for witnesses. In one run that took 5.6 cores in place of 4.4, 40% of the packets were still late,
+and the waits were 1,738 and 1,911 ms. It was taken out again.
+
+## A relay's places
+
+They were reckoned with a witness's 3.75 kB an update. A relay's 12,000 players really took 2.1 kB each, and an update has 2.7 kB with 250,000 online. Players are now reckoned like spectators, at 3 kB on three quarters of the link.
+That gives 18,750 streams, and two thirds of them or more for newcomers. A relay whose rounds are too long still offers fewer.
+
+## A line beside free places
+
+The spectators of `relay-limits` had not run out of places. 18,000 reach each relay within 2 s, and the link takes 10,700 logins before the rest are told to wait. Each of those asks three gateways, so each line grew to 25,000.
+A waiter returns after a millisecond for each that is ahead, and a turn that nobody comes back for holds a place until it lapses. So 7,500 places stood empty at first, and 39 s later 17,882 were taken.
+The workload measured from 18 s on, and now does from 50 s. The line was not changed.
 
 ## Still open
 
-- That gap, and the forwarders' bursts, which may hide or cause a part of it.
-- A relay's default places are a witness's, although it has no peers to leave room for.
-- `full-night` has not been run.
+- That line.
+- The calm phase of `box-relays`.
