@@ -72,6 +72,11 @@ impl<T: Waiting> Backlog<T> {
         self.plain_work + self.fair.weight(&[])
     }
 
+    /// The most room that the lane has lately had at once.
+    pub fn next_room(&self) -> u64 {
+        self.rooms[0].max(self.rooms[1])
+    }
+
     pub fn push(&mut self, item: T, now: Instant) {
         if self.work() == 0 {
             self.empty_at = now;
@@ -138,8 +143,11 @@ impl<T: Waiting> Backlog<T> {
     }
 
     fn work_max(&self, now: Instant) -> u64 {
-        let next_room = self.rooms[0].max(self.rooms[1]);
-        if self.stands(now) { (next_room * 3 / 2).clamp(WORK_MIN, WORK_MAX) } else { WORK_MAX }
+        if self.stands(now) {
+            (self.next_room() * 3 / 2).clamp(WORK_MIN, WORK_MAX)
+        } else {
+            WORK_MAX
+        }
     }
 
     fn make_fair(&mut self) {

@@ -9,6 +9,10 @@
 //! The seats' actions wait apart and go first, so that no crowd of players keeps a vote out. They take at
 //! most a quarter of what players want too, since a seat may cheat and anybody can forge.
 //!
+//! A *straggler* is an action that comes after a later one of its key was admitted: it was refused or held back, and is
+//! late already. Stragglers wait apart and go last, and leave half of the lane's room to the fresh actions that are yet
+//! to come. Otherwise what an overload refused would keep the world full for as long as those actions live.
+//!
 //! A signature is checked only when its action's turn has come. So a refusal costs no check, a
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
@@ -74,6 +78,7 @@ struct State {
     players: Backlog<Unchecked>,
     /// The actions under reserved ids: votes, consents, pledges and adoptions.
     seats: Backlog<Unchecked>,
+    stragglers: Backlog<Unchecked>,
     checks: Budget,
     wary_until: Instant,
     was_pool_full: bool,
@@ -104,8 +109,17 @@ struct Record {
     forgeries: Budget,
     /// When the last of its actions was admitted.
     served_at: Instant,
+    /// The latest of those that its last key signed.
+    latest: Option<Numbered>,
     /// Which of its network's shares of the lane it draws on.
     share: u8,
+}
+
+/// An action's place among those of its key.
+#[derive(Clone, Copy)]
+struct Numbered {
+    key: u64,
+    sequence: u64,
 }
 
 /// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
@@ -127,6 +141,7 @@ struct Pool {
 struct Ticket {
     id: ActionId,
     caller: CallerId,
+    numbered: Numbered,
     joining: Option<Box<Joining>>,
     sender: Sender,
     refusals: Refusals,
@@ -149,6 +164,7 @@ impl Door {
         let state = State {
             players: Backlog::new(founding.tick_length()),
             seats: Backlog::new(founding.tick_length()),
+            stragglers: Backlog::new(founding.tick_length()),
             checks: Budget::per_second(checks, checks),
             wary_until: Instant::default(),
             was_pool_full: false,
@@ -203,9 +219,11 @@ impl Door {
             account::admit(&self.founding.world, added_slots, record, &action, tick)?;
         }
 
-        let revokes =
-            matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }))
-                || is_seats && cold_keys::is_lasting_word(&action, tick);
+        let account_verb = AccountVerb::decode(&action.verb);
+        let numbered = Numbered::of(&action);
+        let straggles = account_verb.is_none() && sender.record.lock().is_past(numbered);
+        let revokes = matches!(account_verb, Some(AccountVerb::RevokeKey { .. }))
+            || is_seats && cold_keys::is_lasting_word(&action, tick);
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {
             let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
@@ -217,13 +235,18 @@ impl Door {
         let ticket = Ticket {
             id,
             caller: (action.citizen, revokes.then(|| action.key.into())),
+            numbered,
             joining,
             sender: sender.clone(),
             refusals: refusals.clone(),
         };
         let mut state = self.state.lock();
         state.may_enter(&ticket, now)?;
-        let backlog = if is_seats { &mut state.seats } else { &mut state.players };
+        let backlog = match (is_seats, straggles) {
+            (true, _) => &mut state.seats,
+            (_, true) => &mut state.stragglers,
+            _ => &mut state.players,
+        };
         backlog.push(Unchecked { action, ticket }, now);
         Ok(())
     }
@@ -272,7 +295,7 @@ impl Door {
     /// The units of work that wait.
     pub fn backlog(&self) -> u64 {
         let state = self.state.lock();
-        state.players.work() + state.seats.work()
+        state.players.work() + state.seats.work() + state.stragglers.work()
     }
 }
 
@@ -302,6 +325,9 @@ impl State {
         self.fill(&mut pool, |it| &mut it.seats, for_seats, now);
         let rest = (room - pool.work, checks - pool.actions.len() as u64);
         self.fill(&mut pool, |it| &mut it.players, rest, now);
+        let kept = self.players.next_room() / 2 + self.players.work();
+        let rest = ((room - pool.work).saturating_sub(kept), checks - pool.actions.len() as u64);
+        self.fill(&mut pool, |it| &mut it.stragglers, rest, now);
         self.was_pool_full = pool.actions.len() as u64 == pool_max;
         self.checks.spend(pool.actions.len() as u64, now);
         pool
@@ -382,7 +408,11 @@ impl State {
         }
         self.allowances.entry(ticket.caller.clone()).or_insert(allowance).spend(1, now);
         self.admitted.insert(ticket.name(), now);
-        ticket.sender.record.lock().served_at = now;
+        let record = &mut *ticket.sender.record.lock();
+        record.served_at = now;
+        if !record.is_past(ticket.numbered) {
+            record.latest = Some(ticket.numbered);
+        }
         Ok(())
     }
 
@@ -429,11 +459,24 @@ impl Ticket {
     }
 }
 
+impl Numbered {
+    fn of(action: &Action) -> Self {
+        let key = u64::from_le_bytes(*action.key.0.first_chunk().expect("a key is longer"));
+        Self { key: key ^ u64::from(action.citizen), sequence: action.sequence }
+    }
+}
+
+impl Record {
+    fn is_past(&self, action: Numbered) -> bool {
+        self.latest.is_some_and(|it| it.key == action.key && it.sequence > action.sequence)
+    }
+}
+
 impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
         let forgeries = Budget::per_second(1, FORGERIES_MAX);
-        let record = Record { forgeries, served_at: Instant::default(), share: 0 };
+        let record = Record { forgeries, served_at: Instant::default(), latest: None, share: 0 };
         Self { origin, connection, record: Arc::new(record.into()) }
     }
 

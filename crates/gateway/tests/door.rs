@@ -391,6 +391,27 @@ fn players_who_all_act_at_once_lose_nothing_while_the_lane_has_room_for_them_in_
 }
 
 #[test]
+fn actions_behind_a_later_one_go_last_and_leave_half_of_the_room() {
+    let porch = Porch::new(40, Limits::default());
+    let senders = Vec::from_iter((0..40).map(|at| sender(&format!("10.0.{at}.1"), at)));
+    let offer = |citizens: Range<EntityId>, sequence, now_ms| {
+        citizens
+            .for_each(|it| porch.offer(porch.sign(it, sequence), &senders[it as usize], now_ms));
+    };
+    offer(0..40, 5, 0);
+    assert_eq!(porch.open(40, 0).len(), 40);
+    assert!(porch.open(20, 700).is_empty());
+    // Only a checked action can make others stragglers.
+    porch.offer(porch.forge(39, 50), &senders[39], 1300);
+    assert!(porch.open(20, 1300).is_empty());
+    offer(0..20, 4, 1400);
+    offer(20..40, 6, 1400);
+    assert_eq!(count(&porch.open(20, 1400), 20..40), 20);
+    assert_eq!(count(&porch.open(20, 1600), 0..20), 10);
+    assert_eq!(count(&porch.open(20, 1800), 0..20), 10);
+}
+
+#[test]
 fn one_large_pool_is_all_that_a_forger_can_spoil() {
     let mut porch = Porch::new(4, Limits::default());
     let forged = porch.forge(0, 0);
