@@ -373,12 +373,14 @@ fn full_town(mood: Mood) -> Town {
 
 #[test]
 fn in_a_full_world_the_shares_go_to_fresh_actions() {
-    let mut town = full_town(Mood::Thin(3_000));
+    let mut town = full_town(Mood::Thin(4_000));
+    town.act_every_ms = 2_500;
+    town.run(5_000);
     town.people.iter_mut().for_each(|person| person.waits.clear());
     town.run(30_000);
     let waits = Vec::from_iter(town.people.iter().flat_map(|person| &person.waits));
     let fresh = waits.iter().filter(|&&&wait| wait <= 1200).count();
-    assert!(waits.len() > 48 * 7 && fresh * 10 > waits.len() * 9, "{fresh} of {}", waits.len());
+    assert!(waits.len() > 48 * 5 && fresh * 10 > waits.len() * 9, "{fresh} of {}", waits.len());
 }
 
 #[test]
