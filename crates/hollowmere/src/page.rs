@@ -19,11 +19,11 @@ use bytes::Bytes;
 
 use crate::Program;
 
-/// As it was in `web/dist` when this program was built.
+/// As `build.rs` found or built it.
 const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
 const NOT_BUILT: &str = "This build of Hollowmere was made without the page. \
-    `cargo xtask build` makes one with it.\n";
+    `cargo xtask build` makes one with it, and so does `cargo install --git` if npm is installed.\n";
 const NOT_GIVEN: &str = "This game's page is not served here. \
     The setting `page` names its folder.\n";
 
