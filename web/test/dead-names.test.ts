@@ -56,3 +56,22 @@ test.each([
   const world = await World.open(["dead", "sound"].map(urlOf), FOUNDING.id, { keepsChain: false });
   expect([world.founding.id, await opens(urlOf("sound"))]).toEqual([FOUNDING.id, true]);
 });
+
+test("a stream opens although the gateway closes the idle connection that it is first tried on", async () => {
+  const used = new Set<unknown>();
+  const server = createServer(({ url, socket }, response) => {
+    used.add(socket);
+    response.end(JSON.stringify(url!.endsWith("founding") ? FOUNDING.record : { gateways: [] }));
+  });
+  const streams = new WebSocketServer({ noServer: true });
+  let cutCount = 0;
+  server.on("upgrade", (request, socket, head) => {
+    if (used.has(socket)) (cutCount++, socket.destroy());
+    else streams.handleUpgrade(request, socket, head, (player) => player.close());
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await World.open([url], FOUNDING.id, { keepsChain: false });
+  expect([await opens(url), cutCount > 0]).toEqual([true, true]);
+});

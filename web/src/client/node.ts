@@ -4,7 +4,7 @@
 // hang must not hold up the others, and Node's `fetch` cannot be told how to look a name up.
 
 import type { LookupAddress, LookupOptions } from "node:dns";
-import type { IncomingMessage } from "node:http";
+import type { ClientRequest, IncomingMessage } from "node:http";
 import type { LookupFunction } from "node:net";
 
 const LOOKUPS_AT_ONCE = 2;
@@ -70,6 +70,10 @@ const moduleFor = (url: string) =>
 /** For any connection to a gateway. The global agent has the proxy, under `NODE_USE_ENV_PROXY=1`. */
 export const wayTo = (url: string): object => ({ agent: moduleFor(url).globalAgent, lookup });
 
+/** The gateway may have closed an idle connection just as it was used again. That says nothing against the gateway. */
+export const wasIdleAndClosed = (request: ClientRequest, error: NodeJS.ErrnoException): boolean =>
+  request.reusedSocket && error.code === "ECONNRESET";
+
 interface Question {
   method: string;
   body?: Uint8Array;
@@ -84,9 +88,8 @@ function ask(url: string, question: Question): Promise<IncomingMessage> {
     const request = moduleFor(url).request(url, { ...wayTo(url), method, headers, signal });
     let isAnswered = false;
     request.on("response", (answer) => ((isAnswered = true), resolve(answer)));
-    request.on("error", (error: NodeJS.ErrnoException) => {
-      // The gateway may have closed an idle connection just as it was used again.
-      if (request.reusedSocket && !isAnswered && error.code === "ECONNRESET") resolve(ask(url, question));
+    request.on("error", (error) => {
+      if (!isAnswered && wasIdleAndClosed(request, error)) resolve(ask(url, question));
       else reject(signal.reason ?? error);
     });
     request.on("close", () => reject(new Error("it gave no answer"))).end(body);

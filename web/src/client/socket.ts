@@ -1,7 +1,8 @@
 import { takeRequireBack } from "./require.ts";
+import type { ClientRequest } from "node:http";
 import NodeSocket from "ws";
 import { HEADERS, IS_NODE } from "./http.ts";
-import { wayTo } from "./node.ts";
+import { wasIdleAndClosed, wayTo } from "./node.ts";
 
 takeRequireBack();
 
@@ -23,8 +24,12 @@ export interface SocketHandlers {
 export type Connect = (url: string, handlers: SocketHandlers) => Socket;
 
 /** Node's own WebSocket cannot bound a frame. */
-const openInNode = (url: string, address: string) =>
-  new NodeSocket(address, { ...wayTo(url), headers: HEADERS, maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket;
+function openInNode(url: string, address: string, onReset: () => void): WebSocket {
+  const finishRequest = (request: ClientRequest) =>
+    request.prependListener("error", (error) => wasIdleAndClosed(request, error) && onReset()).end();
+  const options = { ...wayTo(url), headers: HEADERS, maxPayload: REPLY_BYTES_MAX, finishRequest };
+  return new NodeSocket(address, options) as unknown as WebSocket;
+}
 
 export const connectWebSocket: Connect = (url, handlers) => {
   // For browsers, `ws` is a stub. Node 20 has no WebSocket to use in its place, and a later one cannot bound a frame.
@@ -36,8 +41,15 @@ export const connectWebSocket: Connect = (url, handlers) => {
   const BrowserSocket = IS_NODE ? null : WebSocket;
   const address = `${url.replace(/^http/, "ws")}/v1/stream`;
   let socket: WebSocket;
+  let successor: Socket | undefined;
+  const tryAgain = () => {
+    // Not after `close`.
+    if (!socket.onclose) return;
+    socket.onclose = null;
+    successor = connectWebSocket(url, handlers);
+  };
   try {
-    socket = BrowserSocket ? new BrowserSocket(address) : openInNode(url, address);
+    socket = BrowserSocket ? new BrowserSocket(address) : openInNode(url, address, tryAgain);
   } catch {
     // A malformed address, or plain http from a secure page.
     const timer = setTimeout(handlers.closed);
@@ -52,9 +64,11 @@ export const connectWebSocket: Connect = (url, handlers) => {
   socket.onclose = handlers.closed;
   return {
     send(frame) {
-      if (socket.readyState === socket.OPEN) socket.send(frame);
+      if (successor) successor.send(frame);
+      else if (socket.readyState === socket.OPEN) socket.send(frame);
     },
     close() {
+      successor?.close();
       socket.onopen = socket.onmessage = socket.onclose = null;
       if (socket instanceof NodeSocket) socket.terminate();
       else socket.close();
