@@ -124,6 +124,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [one-controller](one-controller.md) | How much may a tick hold, if players are to get it in time? |
 | [busy-cores](busy-cores.md) | How does a witness see its limit before anything is late, and why did honest doors look shut? |
+| [full-world](full-world.md) | Why did an overload still make players move, and why were admitted actions old? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [capacity](capacity.md) | What kept four cores from three times the peak? |

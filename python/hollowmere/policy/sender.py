@@ -133,8 +133,11 @@ class Sender:
         """The held actions that follow one which was just added and sent."""
         if not self.busy.is_doubtful(now) or any(it.is_urgent for it in self._waiting):
             return []
-        held = [it for it in self._waiting if it.is_held(now) and it.first_tick <= newest + 1]
-        riding = held[: min(self._pillions, PILLIONS_AT_ONCE)]
+        held = [it for it in self._waiting if it.is_held(now)]
+        # If most were held for want of credit, the player asks too much, and pillions would undo that brake.
+        if 2 * sum(it.refusals == 0 for it in held) > len(held):
+            return []
+        riding = [it for it in held if it.first_tick <= newest + 1][: min(self._pillions, PILLIONS_AT_ONCE)]
         for it in riding:
             it.sent_at, it.dropped_at, it.is_pillion = now, NEVER, True
         self._pillions -= len(riding)

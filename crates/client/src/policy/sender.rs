@@ -215,7 +215,11 @@ impl Sender {
 
     /// The held actions that follow one which was just added and sent.
     pub fn take_pillions(&mut self, newest: i64, now: Ms) -> Vec<ActionNumber> {
-        let may_ride = self.busy.is_doubtful(now) && self.waiting.iter().all(|it| !it.is_urgent);
+        // If most were held for want of credit, the player asks too much, and pillions would undo that brake.
+        let held = self.waiting.iter().filter(|it| it.is_held(now));
+        let is_braked = held.map(|it| if it.refusals == 0 { 1 } else { -1 }).sum::<i64>() > 0;
+        let may_ride =
+            self.busy.is_doubtful(now) && !is_braked && self.waiting.iter().all(|it| !it.is_urgent);
         let count = if may_ride { self.pillions as usize } else { 0 };
         let held = self.waiting.iter_mut().filter(|it| it.is_held(now));
         let riding =

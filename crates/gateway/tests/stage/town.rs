@@ -305,7 +305,9 @@ impl Town {
                 let is_busy = match mood {
                     Mood::Busy => true,
                     Mood::Rationing => self.unsealed().any(|it| it.citizen == action.citizen),
-                    Mood::Fickle => hollowmere_rules::hash(1, self.knocks as u32, 0) % 2 == 0,
+                    Mood::Fickle => {
+                        hollowmere_rules::hash(1, self.knocks as u32, 0).is_multiple_of(2)
+                    }
                     Mood::Thin(ms) | Mood::ThinAndTardy(ms, _) => self
                         .served_at
                         .get(&(wire.witness, action.citizen))

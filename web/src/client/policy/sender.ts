@@ -148,8 +148,10 @@ export class Sender {
   /** The held actions that follow one which was just added and sent. */
   takePillions(newest: number, now: number): number[] {
     if (!this.busy.isDoubtful(now) || this.#waiting.some((it) => it.isUrgent)) return [];
-    const held = this.#waiting.filter((it) => it.isHeld(now) && it.firstTick <= newest + 1);
-    const riding = held.slice(0, Math.min(this.#pillions, PILLIONS_AT_ONCE));
+    const held = this.#waiting.filter((it) => it.isHeld(now));
+    // If most were held for want of credit, the player asks too much, and pillions would undo that brake.
+    if (2 * held.filter((it) => it.refusals === 0).length > held.length) return [];
+    const riding = held.filter((it) => it.firstTick <= newest + 1).slice(0, Math.min(this.#pillions, PILLIONS_AT_ONCE));
     for (const it of riding) [it.sentAt, it.droppedAt, it.isPillion] = [now, NEVER, true];
     this.#pillions -= riding.length;
     return riding.map((it) => it.action);
