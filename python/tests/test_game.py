@@ -66,9 +66,13 @@ def test_records_and_pages_have_the_same_meaning() -> None:
             keys = [key["public"] for key in theirs.pop("account")["keys"]]
             assert [key["public"] for key in ours.pop("account")["keys"]] == keys
             del theirs["speech"], theirs["offer"]
+            assert ours.pop("handle") is None
         assert ours == theirs
     for case in VECTORS["pages"]:
         page = decode(game.Page, bytes.fromhex(case["bytes"]))
+        if "kind" not in case["value"]:
+            assert as_variant(page) == case["value"]
+            continue
         ours = as_json(page)
         ours["kind"] = {"vault": ours.pop("holds")} if "holds" in ours else type(page).__name__.lower()
         assert ours == case["value"]

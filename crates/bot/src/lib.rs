@@ -3,6 +3,7 @@
 //! [`Bot`] adds the game to a [`Player`], which verifies everything and knows no rules: typed verbs and
 //! outcomes, the things in sight, and the way round obstacles.
 
+pub mod social;
 mod way;
 
 pub use hollowmere_client as client;
@@ -30,6 +31,8 @@ pub enum Error {
     Act(#[from] ActError),
     #[error(transparent)]
     Chain(#[from] HandoverError),
+    #[error(transparent)]
+    Names(#[from] client::BadNames),
     #[error("that world plays the game {0:?}, and this library knows only Hollowmere")]
     OtherGame(String),
     #[error("that key may not act for that citizen")]

@@ -7,7 +7,9 @@ use hollowmere_lab::{
     workload::Workload,
 };
 use hollowmere_protocol::Tick;
+use hollowmere_rules::{Outcome, VERSION_SOCIAL, Verb, social::Refusal};
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
 /// The first tick of each module that came into force, and of each that was refused.
 fn changes(Played { plan, history, .. }: &Played) -> (Vec<Tick>, Vec<Tick>) {
@@ -74,4 +76,41 @@ fn seats_take_turns_to_upload_past_those_that_are_down_or_lack_the_file() {
     let counted = chunks.iter().filter(|(_, outcome)| outcome.is_some()).count();
     println!("{counted} of {} chunks counted; {adopted:?} {refused:?}", chunks.len());
     assert!(chunks.len() < counted * 3 / 2, "{counted} of {}", chunks.len());
+}
+
+#[test]
+fn bots_take_handles_and_write_letters_while_spammers_abuse_both_and_a_witness_restarts() {
+    let workload = "name = 'social'\nseed = 1
+        world = { witnesses = 4, citizens = 600, entities = 1200, state_mb = 0, rules = 'module' }
+        network = { round_trip_ms = 100 }
+        fault = [{ at_s = 15, for_s = 10, do = 'kill', who = { ids = [2] } }]
+        simulator = { is_newly_founded = true, sharing_nothing = 1 }
+        [[phase]]
+        for_s = 45
+        measured = true
+        online = 60
+        actions_per_s = 40
+        mix = { move = 20, say = 10, trade = 10, social = 60 }
+        hostile = { spam = 100, replay = 10, duplicate = 10 }";
+    let workload: Workload = workload.parse().unwrap();
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let Judged { failures, report, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+
+    let (mut done, mut refused) = (BTreeSet::new(), Vec::new());
+    for (action, outcome) in played.history.iter().flat_map(|it| it.inputs.iter().zip(&it.outcomes))
+    {
+        let Some((verb, outcome)) = Verb::decode(&action.verb).zip(outcome.as_ref()) else {
+            continue;
+        };
+        let outcome = Outcome::decode(outcome).expect("no call ran out of fuel");
+        refused.extend(verb.refusal(&outcome));
+        done.extend(
+            (verb.since() == VERSION_SOCIAL && outcome.changed_state()).then(|| action.verb[0]),
+        );
+    }
+    assert_eq!(done.len(), 6, "{done:x?}");
+    for refusal in [Refusal::HasHandle, Refusal::Full] {
+        assert!(refused.contains(&refusal), "{refusal:?}");
+    }
 }

@@ -15,6 +15,7 @@ use crate::{
 use alloc::vec::Vec;
 use core::mem::take;
 use hollowmere_game::{IDS_MAX, Ledger, Waiting};
+use hollowmere_social::Directory;
 
 pub(crate) struct Clearing<'a> {
     pub params: &'a Params,
@@ -22,6 +23,8 @@ pub(crate) struct Clearing<'a> {
     pub chance: Chance,
     /// They are the highest ids, and no pool may have one.
     pub added_slots: u32,
+    /// No pool takes a new id there.
+    pub directory: Option<Directory>,
 }
 
 /// An order of this tick, and the outcome to complete for it.
@@ -234,8 +237,14 @@ impl Clearing<'_> {
 
     fn allocate(&mut self) -> Option<u32> {
         let head = self.params.spare_list();
-        let id = Some(self.next_spare(head))
-            .filter(|&id| id < IDS_MAX.saturating_sub(self.added_slots))?;
+        let mut id = self.next_spare(head);
+        // Earlier versions may have made pools there, and those ids stay the market's.
+        if let Some(ids) = self.directory.map(Directory::ids).filter(|ids| ids.contains(&id))
+            && !matches!(self.record(id), Some(Record::Spare(_)))
+        {
+            id = ids.end;
+        }
+        let id = Some(id).filter(|&id| id < IDS_MAX.saturating_sub(self.added_slots))?;
         Record::Spare(Spare { next: self.next_spare(id) }).write(head, self.ledger);
         Some(id)
     }

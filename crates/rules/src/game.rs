@@ -1,24 +1,27 @@
 //! Hollowmere as the engine sees it.
 
 use crate::{
-    Citizen, Failure, Outcome, Page, Params, Record, Sight, Verb,
+    Citizen, Failure, Outcome, Page, Params, Record, Sight, VERSION_SOCIAL, Verb,
     clearing::Clearing,
     first_page, first_record,
     founding::{Chance, first_vaults, house_pages},
     page::{in_turn, journal_page, vault_page},
+    society,
     turn::{Turn, newcomer},
     verb::{CANCEL_TAG, MOVE_TAG, SAY_TAG, TRADE_TAG},
 };
 use alloc::vec::Vec;
 use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject, Waiting};
-use serde_json::to_value;
+use hollowmere_social::{Lists, Mailbox};
+use serde_json::{json, to_value};
 
 /// The newest version that is compiled into the program. Versions start at 1, and these stay, for replay.
 /// Version 2 adds a good, the woven cloak. Version 3 adds the verbs `finish` and `swap`.
 pub const VERSION_NATIVE: u32 = 3;
 
 /// The newest version, which runs only as [`MODULE`]. Version 4 is version 3 with fuel and budgets.
-pub const VERSION_MODULE: u32 = 4;
+/// Version 5 adds handles, friends, mute lists and letters.
+pub const VERSION_MODULE: u32 = 5;
 
 /// This crate as WebAssembly. It is committed, so that the program builds with any compiler and
 /// without that target. `cargo xtask modules` writes it again, and a test fails until then.
@@ -77,8 +80,10 @@ impl Game for Hollowmere {
     fn settle(&self, context: &Context, id: u32, waiting: &mut [Waiting], ledger: &mut dyn Ledger) {
         let seed = u64::from_le_bytes(*context.seed.last_chunk().unwrap_or(&[0; 8]));
         let chance = Chance(Chance(seed ^ context.tick).next() ^ u64::from(id));
+        let params = &Params(*context.world);
         Clearing {
-            params: &Params(*context.world),
+            params,
+            directory: params.directory().filter(|_| context.version >= VERSION_SOCIAL),
             ledger,
             chance,
             added_slots: context.added_slots,
@@ -103,7 +108,8 @@ impl Game for Hollowmere {
                 Verb::Gather { resource: id }
                 | Verb::Attack { creature: id }
                 | Verb::Offer { to: id, .. }
-                | Verb::Accept { from: id, .. },
+                | Verb::Accept { from: id, .. }
+                | Verb::Visit { citizen: id },
             ) => Reads { entity: Some(id), ..Reads::default() },
             Some(Verb::Deposit { vault, .. } | Verb::Withdraw { vault, .. }) => {
                 own_page(vault_page(vault))
@@ -112,6 +118,7 @@ impl Game for Hollowmere {
                 let number = in_turn(house_pages(params, plot), call.sequence);
                 Reads { entity: Some(plot), page: Some((plot, number)), is_contended: false }
             }
+            Some(verb) if verb.is_social() => society::reads(params, call.citizen, &verb),
             _ => Reads::default(),
         }
     }
@@ -126,7 +133,11 @@ impl Game for Hollowmere {
             Subject::Outcome(bytes) => to_value(Outcome::decode(bytes)?).ok(),
             Subject::Entity(entity) => to_value(Record::of_entity(entity)?).ok(),
             Subject::Sight(bytes) => to_value(Sight::decode(bytes)?).ok(),
-            Subject::Page(bytes) => to_value(Page::decode(bytes)?).ok(),
+            Subject::Page(bytes) => match (Lists::decode(bytes), Mailbox::decode(bytes)) {
+                (Some(lists), _) => Some(json!({ "lists": lists })),
+                (_, Some(mailbox)) => Some(json!({ "box": mailbox })),
+                _ => to_value(Page::decode(bytes)?).ok(),
+            },
         }
     }
 }
@@ -137,6 +148,9 @@ fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcom
     // A build that lacks a later version's rows cannot decode them, and all builds must agree.
     let verb = Verb::decode(call.verb).filter(|verb| verb.since() <= version);
     let verb = verb.ok_or(Failure::Malformed)?;
+    if verb.is_social() {
+        return society::act(context, call, ledger, verb);
+    }
     let uses_goods = !matches!(verb, Verb::Move { .. } | Verb::Travel { .. } | Verb::Say { .. });
     Citizen::update_part(call.citizen, uses_goods, ledger, |citizen, ledger| {
         let seed = &context.seed;

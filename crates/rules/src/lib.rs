@@ -8,6 +8,7 @@
 //!
 //! - [`Hollowmere`] is the game as the engine runs it, and `turn` and `labour` have what each verb does.
 //! - `market`, `clearing`, `dealings` and `land` have what passes between citizens.
+//! - `society` has handles, friends, mute lists and letters.
 //! - `tables` has every good, recipe, creature and quest.
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
 
@@ -83,6 +84,7 @@ mod params;
 pub mod play;
 mod record;
 mod sight;
+mod society;
 mod tables;
 mod turn;
 mod verb;
@@ -96,6 +98,7 @@ pub use game::MODULE;
 pub use game::{Hollowmere, VERSION_MODULE, VERSION_NATIVE};
 pub use goods::Goods;
 pub use hollowmere_game::Area;
+pub use hollowmere_social as social;
 pub use labour::{Dice, Die, FAINT_TICKS};
 pub use land::{CLAIM_COINS, DAY_TICKS, TENURE_TICKS_MAX};
 pub use map::{AREA_TILES, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
@@ -104,6 +107,7 @@ pub use page::{Page, PageKind};
 pub use params::{AREA_THINGS_MAX, Params};
 pub use record::{Citizen, Creature, Foe, PARTY_TICKS, Plot, Record, Resource, Speech};
 pub use sight::{PART_BODY, PART_NAME, PART_OFFER, PART_SPEECH, PART_THING, SPEECH_TICKS, Sight};
+pub use society::{VERSION_SOCIAL, split_name};
 pub use tables::{
     CreatureKind, CreatureRow, GearRow, Goal, Good, GoodRow, Quest, QuestRow, Recipe, RecipeRow,
     Region, RegionRow, ResourceKind, ResourceRow, Skill, Slot,

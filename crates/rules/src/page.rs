@@ -3,8 +3,9 @@
 //! Every page ends in a scroll of fixed length. A new entry goes to its front and pushes the oldest
 //! writing off its end, so playing never makes a page grow.
 
-use crate::{Goods, moment};
+use crate::{Citizen, Goods, moment};
 use alloc::vec::Vec;
+use hollowmere_game::Ledger;
 
 pub(crate) const PAGE_BYTES_MIN: u32 = 1024;
 pub(crate) const PAGE_BYTES_MAX: u32 = hollowmere_game::PAGE_BYTES_MAX as u32;
@@ -69,6 +70,16 @@ impl Page {
             (verb, rest) = tail.split_at_checked(length.into())?;
             Some((u32::from_le_bytes([a, b, c, d]), verb))
         })
+    }
+}
+
+/// The first vault and journal are made together, so that page numbers have no gaps.
+pub(crate) fn make_first_pages(id: u32, citizen: &mut Citizen, ledger: &mut dyn Ledger) {
+    if citizen.vaults == 0 {
+        citizen.vaults = 1;
+        for (number, kind) in (0..).zip([PageKind::Vault(Goods::default()), PageKind::Journal]) {
+            ledger.set_page(id, number, Page::blank(kind, PAGE_BYTES_MIN).encode());
+        }
     }
 }
 

@@ -20,6 +20,8 @@ pub enum Kind {
     Trade,
     Stash,
     Build,
+    /// A verb of version 5. The standard mix has none.
+    Social,
 }
 
 /// Weights for `Kind`s, in percent, as most workloads have them.
@@ -64,6 +66,10 @@ pub struct Player {
     orders: Vec<u32>,
     /// When it set out for another area, while it waits to see itself arrive.
     travelled_at: Option<u64>,
+    /// Whether it has claimed one, with or without success.
+    has_handle: bool,
+    /// A citizen with a handle, whom it last [met](Self::meet).
+    acquaintance: Option<u32>,
 }
 
 /// How long an action may take to show, before the bot supposes that it was lost.
@@ -112,7 +118,19 @@ impl Player {
         bag.add_all(citizen.bag.iter().map(|(good, _)| (good, citizen.spare(good))));
         let orders = citizen.dealings.orders.iter().map(|order| order.number).collect();
         let Citizen { walk, plot, vaults, career, .. } = *citizen;
-        Player { walk, bag, plot, vaults, career, banked: None, orders, travelled_at: None }
+        let has_handle = citizen.handle().is_some();
+        Player {
+            walk,
+            bag,
+            plot,
+            vaults,
+            career,
+            banked: None,
+            orders,
+            travelled_at: None,
+            has_handle,
+            acquaintance: None,
+        }
     }
 
     /// A founding citizen as it is in the first state, which the parameters tell.
@@ -131,6 +149,11 @@ impl Player {
     /// The area that it last saw itself listed in.
     pub fn area(&self) -> Area {
         self.walk.to.area()
+    }
+
+    /// Gives it another citizen with a handle, for its next verbs of the kind [`Kind::Social`].
+    pub fn meet(&mut self, citizen: u32) {
+        self.acquaintance = Some(citizen);
     }
 
     /// Takes the outcome of each of the citizen's receipts, in order.
@@ -221,6 +244,7 @@ impl Player {
             })
             .map(|creature| Verb::Attack { creature }),
             Kind::Say => Some(Verb::Say { text: chance.pick(PHRASES).to_string() }),
+            Kind::Social => Some(self.socialise(params, &mut chance)),
             Kind::Craft => self.craft(&mut chance),
             Kind::Trade => self.trade(&mut chance, rank),
             Kind::Stash => self.stash(&mut chance),
@@ -234,6 +258,25 @@ impl Player {
             self.career.rested_at = self.career.rested_at.max(moment(due)).saturating_add(1);
         }
         verb.unwrap_or_else(|| stroll(params, home, here, &mut chance))
+    }
+
+    /// Its letters are noise, which the rules cannot tell from a sealed text.
+    fn socialise(&mut self, params: &Params, chance: &mut Chance) -> Verb {
+        if !core::mem::replace(&mut self.has_handle, true) {
+            let letter = |_| char::from(b'a'.saturating_add(chance.below(26) as u8));
+            return Verb::ClaimHandle { handle: (0..10).map(letter).collect() };
+        }
+        let is_on = chance.below(4) > 0;
+        match (self.acquaintance, chance.below(8)) {
+            (Some(to), 0..4) => {
+                let length = chance.below(170).saturating_add(70);
+                Verb::Letter { to, sealed: (0..length).map(|_| chance.next() as u8).collect() }
+            }
+            (Some(citizen), 4) => Verb::Befriend { citizen, is_on },
+            (Some(citizen), 5) => Verb::Subscribe { citizen, is_on },
+            (Some(citizen), 6) => Verb::Visit { citizen },
+            _ => Verb::Mute { citizens: [chance.below(params.citizen_slots)].into(), is_on },
+        }
     }
 
     fn craft(&self, chance: &mut Chance) -> Option<Verb> {

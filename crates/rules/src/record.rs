@@ -5,6 +5,7 @@ use crate::{
     Walk, hash, moment, terrain,
 };
 use alloc::string::String;
+use hollowmere_social::Handles;
 
 /// A citizen counts as fighting a creature for this long after its last blow. Six seconds.
 pub const PARTY_TICKS: u32 = 10;
@@ -21,10 +22,12 @@ pub enum Record {
     Book(Book),
     Pool(Pool),
     Spare(Spare),
+    Handles(Handles),
 }
 
 data! {
     pub struct Citizen {
+        /// With its handle, if it has one: [`crate::split_name`] parts them.
         pub name: String,
         pub walk: Walk,
         pub speech: Option<Speech>,

@@ -6,11 +6,12 @@
 
 use crate::{
     Citizen, Creature, Dealings, Failure, Goods, Look, Offer, Plot, Record, Resource, Speech, Tile,
-    Walk, decode,
+    Walk, decode, decode_first,
     fields::{Fields, Room},
 };
 use alloc::string::String;
 use hollowmere_game::{self as game, Entity, Ledger};
+use hollowmere_social::Handles;
 
 pub const PART_BODY: u8 = 0;
 pub const PART_NAME: u8 = 1;
@@ -67,7 +68,8 @@ impl Record {
                 Sight::Plot(plot) => Some(Record::Plot(plot)),
                 _ => None,
             },
-            _ => Citizen::of_entity(entity).map(Record::Citizen),
+            [TAG_CITIZEN, ..] => Citizen::of_entity(entity).map(Record::Citizen),
+            body => Handles::decode(body).map(Record::Handles),
         }
     }
 
@@ -92,6 +94,7 @@ impl Record {
             Record::Spare(spare) => {
                 return take(&Entity::unseen(Room(&mut [0; 8]).put(&(TAG_SPARE, spare))));
             }
+            Record::Handles(ref handles) => return take(&Entity::unseen(&handles.encode())),
             Record::Resource(resource) => (resource.tile, Sight::Resource(resource)),
             Record::Creature(creature) => (creature.den, Sight::Creature(creature)),
             Record::Plot(plot) => (plot.tile, Sight::Plot(plot)),
@@ -224,6 +227,15 @@ impl Citizen {
     }
 }
 
+/// `None` unless the id is a citizen's.
+pub(crate) fn name_of(id: u32, ledger: &dyn Ledger) -> Option<String> {
+    decode_first(&mut ledger.entity(id)?.sights[1].bytes.strip_prefix(&[TAG_NAME])?)
+}
+
+pub(crate) fn walk_of(id: u32, ledger: &dyn Ledger) -> Option<Walk> {
+    Fields(ledger.entity(id)?.sights[0].bytes.strip_prefix(&[TAG_CITIZEN])?).walk()
+}
+
 /// The parts of a citizen that are written back as they were read.
 #[derive(Default)]
 struct Undecoded<'a> {
@@ -261,7 +273,7 @@ mod tests {
             let expected = match &mut record {
                 Record::Citizen(citizen) => {
                     let speech = Speech { at: 9, text: "t".repeat(SPOKEN_BYTES_MAX) };
-                    citizen.name = "n".repeat(24);
+                    citizen.name = "n".repeat(24) + "\t@" + &"h".repeat(20);
                     citizen.speech = Some(speech.clone());
                     citizen.bag = Goods::of(&Good::ALL.map(|good| (good, 1)));
                     citizen.plot = Some(1);

@@ -5,7 +5,7 @@
 use crate::{
     Area, Citizen, Failure, Good, Goods, NEWCOMER_GIFT, Outcome, Page, PageKind, Params, Record,
     SPEECH_BYTES_MAX, Speech, Tile, Verb, Walk, hash, moment,
-    page::{PAGE_BYTES_MIN, journal_page, vault_page},
+    page::{PAGE_BYTES_MIN, journal_page, make_first_pages, vault_page},
     sight::SPOKEN_BYTES_MAX,
 };
 use alloc::string::String;
@@ -77,6 +77,13 @@ impl Turn<'_> {
             Verb::Offer { to, terms } => self.offer(to, terms),
             Verb::Accept { from, terms } => self.accept(from, terms),
             Verb::Retract => self.retract(),
+            Verb::Visit { citizen } => self.visit(citizen),
+            // `society` runs these, without a turn.
+            Verb::ClaimHandle { .. }
+            | Verb::Befriend { .. }
+            | Verb::Mute { .. }
+            | Verb::Subscribe { .. }
+            | Verb::Letter { .. } => Err(Failure::Malformed),
         }
     }
 
@@ -171,16 +178,9 @@ impl Turn<'_> {
         self.ledger.set_page(id, number, page.encode());
     }
 
-    /// The first vault and journal are made together, so that page numbers have no gaps.
     fn write_own_page(&mut self, number: u32, page: Page) {
         let id = self.call.citizen;
-        if self.citizen.vaults == 0 {
-            self.citizen.vaults = 1;
-            for (number, kind) in (0..).zip([PageKind::Vault(Goods::default()), PageKind::Journal])
-            {
-                self.ledger.set_page(id, number, Page::blank(kind, PAGE_BYTES_MIN).encode());
-            }
-        }
+        make_first_pages(id, self.citizen, self.ledger);
         self.write_page(id, number, page);
     }
 }

@@ -1,7 +1,9 @@
 //! What a citizen can ask for, and what comes of it.
 
-use crate::{Area, Career, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, Walk};
-use alloc::string::String;
+use crate::{
+    Area, Career, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, VERSION_SOCIAL, Walk,
+};
+use alloc::{string::String, vec::Vec};
 use core::fmt;
 
 pub const SPEECH_BYTES_MAX: usize = 100;
@@ -48,6 +50,20 @@ data! {
         Finish { quest: Quest } = 0x16,
         /// As `Equip`, but only if the slot holds `worn`.
         Swap { good: Good, worn: Option<Good> } = 0x17,
+        /// Takes a handle, for ever. The next four verbs need one.
+        ClaimHandle { handle: String } = 0xf8,
+        /// Adds a friend, or with `is_on` false removes one. Likewise the next two.
+        Befriend { citizen: u32, is_on: bool } = 0xf9,
+        Mute { citizens: Vec<u32>, is_on: bool } = 0xfa,
+        /// To that citizen's mute list.
+        Subscribe { citizen: u32, is_on: bool } = 0xfb,
+        Letter {
+            to: u32,
+            #[serde(with = "hex")]
+            sealed: Vec<u8>,
+        } = 0xfc,
+        /// A travel that ends beside a citizen who has a handle.
+        Visit { citizen: u32 } = 0x3d,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -158,6 +174,12 @@ impl Verb {
             Verb::Swap { good, worn } => {
                 worn.into_iter().chain([good]).map(|good| good.row().since).fold(3, u32::max)
             }
+            Verb::ClaimHandle { .. }
+            | Verb::Befriend { .. }
+            | Verb::Mute { .. }
+            | Verb::Subscribe { .. }
+            | Verb::Letter { .. }
+            | Verb::Visit { .. } => VERSION_SOCIAL,
         }
     }
 

@@ -3,6 +3,7 @@
 //! `modules ticks THREADS ACTIONS [trades]`: Hollowmere natively and as a module, tick by tick in turn.
 //! `modules fuel`: the fuel that its calls use under a mob.
 //! `modules floods THREADS`: ticks at the usual cap, in which every action has one bug.
+//! `modules social THREADS`: ticks at the usual cap, of the costliest verbs of version 5 and of older ones.
 //! `modules compiling`: as many copies of a function that is slow to compile as a valid module can hold.
 
 #[path = "../tests/modules/story.rs"]
@@ -12,14 +13,14 @@ mod story;
 mod verbs;
 
 use hollowmere_game::{Context, WorldParams};
-use hollowmere_rules::{Hollowmere, MODULE, VERSION_MODULE, play::Kind};
+use hollowmere_rules::{Hollowmere, MODULE, VERSION_MODULE, Verb, play::Kind};
 use hollowmere_sandbox::{MODULE_BYTES_MAX, Module, validate};
 use hollowmere_state::{Entry, Execute, Native, Rules};
 use hollowmere_testing::{Load, Mob, Town, Traffic, replica};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::{collections::BTreeMap, time::Instant};
-use story::{Observed, Story, built, handmade, load};
+use story::{Observed, Story, built, costly_social_ticks, handmade, load};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,6 +35,7 @@ fn main() {
         }
         ["fuel"] => fuel(),
         ["floods", threads] => floods(number(threads)),
+        ["social", threads] => social(number(threads)),
         ["compiling"] => compiling(),
         _ => eprintln!("the head of examples/modules.rs lists the arguments"),
     }
@@ -113,6 +115,35 @@ fn fuel() {
         let (mean, most) =
             (used.iter().sum::<u64>() / used.len() as u64, used.iter().max().unwrap());
         println!("{kind:26} {:7} calls; fuel a unit: mean {mean:6}, most {most:6}", used.len());
+    }
+}
+
+fn social(threads: usize) {
+    const CAP: u32 = 104_000;
+    let params = WorldParams::derive(1, CAP / 4, CAP / 2, 0);
+    let context = Context { version: VERSION_MODULE, ..Context::new(&params) };
+    let mut story = Story::new(load(MODULE), context, threads);
+    let full = |verb: Verb| {
+        let (verb, citizens) = (verb.encode(), params.citizens);
+        Vec::from_iter(
+            (0..CAP / u32::from(1 + (verb[0] >> 5))).map(|at| (at % citizens, verb.clone())),
+        )
+    };
+    let older = [
+        ("speech", full(Verb::Say { text: "x".repeat(100) })),
+        ("walks", full(Verb::Move { to: hollowmere_rules::Tile { x: 0, y: 0 } })),
+        ("attacks on one", full(Verb::Attack { creature: 0 })),
+    ];
+    let visits = ("visits to one", full(Verb::Visit { citizen: 0 }));
+    let mut worst = BTreeMap::new();
+    for (name, verbs) in costly_social_ticks(CAP / 8).into_iter().chain([visits]).chain(older) {
+        let inputs = story.inputs(verbs);
+        let (_, processor_ms, wall_ms) = timed(|| story.tick(&inputs));
+        let times: &mut (f64, f64) = worst.entry(name).or_default();
+        *times = (times.0.max(processor_ms), times.1.max(wall_ms));
+    }
+    for (name, (processor_ms, wall_ms)) in worst {
+        println!("{name:16} at most: processor {processor_ms:5.0} ms, wall {wall_ms:5.0} ms");
     }
 }
 

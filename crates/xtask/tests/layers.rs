@@ -30,7 +30,9 @@ fn the_engine_does_not_depend_on_the_rules() {
 fn the_rules_depend_on_nothing_of_the_engine_but_the_trait() {
     let mut ours = dependencies("hollowmere-rules");
     ours.retain(|name| name.starts_with("hollowmere"));
-    assert_eq!(ours, ["hollowmere-rules", "hollowmere-game"]);
+    ours.sort();
+    ours.dedup();
+    assert_eq!(ours, ["hollowmere-game", "hollowmere-rules", "hollowmere-social"]);
 }
 
 #[test]

@@ -8,4 +8,6 @@ from ..layouts import RevokeKey as RevokeKey
 from .bot import *
 from .land import *
 from .layouts import *
+from .society import refusal_of as refusal_of
+from .society import social_of as social_of
 from .tables import *

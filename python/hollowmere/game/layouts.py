@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 from ..borsh import I8, U8, U16, U32, U64, Codec, Lie, Struct, codec, decode, repeated
 from ..layouts import Account, AccountOutcome, AccountVerb, Area, read_record
+from ..social import Box, Handles, Lists
 from .tables import CreatureKind, Good, Quest, Recipe, ResourceKind
 
 Side = Literal["buy", "sell"]
@@ -156,10 +157,39 @@ class Swap(Struct, tag=0x17):
     worn: Good | None
 
 
+class ClaimHandle(Struct, tag=0xF8):
+    handle: str
+
+
+class Befriend(Struct, tag=0xF9):
+    citizen: U32
+    is_on: bool = True
+
+
+class Mute(Struct, tag=0xFA):
+    citizens: list[U32]
+    is_on: bool = True
+
+
+class Subscribe(Struct, tag=0xFB):
+    citizen: U32
+    is_on: bool = True
+
+
+class Letter(Struct, tag=0xFC):
+    to: U32
+    sealed: bytes
+
+
+class Visit(Struct, tag=0x3D):
+    citizen: U32
+
+
 # fmt: off
 Verb = (
     Move | Travel | Say | Gather | Craft | Attack | Trade | Cancel | Deposit | Withdraw | Build | Equip | Mend | Claim
-    | Offer | Accept | Retract | Finish | Swap | AccountVerb
+    | Offer | Accept | Retract | Finish | Swap | ClaimHandle | Befriend | Mute | Subscribe | Letter | Visit
+    | AccountVerb
 )
 # fmt: on
 
@@ -318,6 +348,15 @@ class Name(Struct, tag=4):
     text: str
     look: Look
 
+    @property
+    def name(self) -> str:
+        return self.text.partition("\t@")[0]
+
+    @property
+    def handle(self) -> str | None:
+        """Unique, unlike the name. No join can put a tab into a name."""
+        return self.text.partition("\t@")[2] or None
+
 
 class Speech(Struct, tag=5):
     at: U32
@@ -392,6 +431,7 @@ class Citizen(Belongings):
     name: str
     walk: Walk
     account: Account
+    handle: str | None = None
 
 
 class Level(Struct):
@@ -418,7 +458,7 @@ class Spare(Struct, tag=6):
     next: U32
 
 
-Record = Citizen | Resource | Creature | Plot | Book | Pool | Spare
+Record = Citizen | Resource | Creature | Plot | Book | Pool | Spare | Handles
 
 
 def read(record: bytes) -> Record | None:
@@ -427,7 +467,7 @@ def read(record: bytes) -> Record | None:
     if not entity:
         return None
     value: Record = (
-        decode(Belongings | Book | Pool | Spare, entity.body)
+        decode(Belongings | Book | Pool | Spare | Handles, entity.body)
         if entity.body
         else decode(Resource | Creature | Plot, entity.sights[0].sight)
     )
@@ -436,7 +476,7 @@ def read(record: bytes) -> Record | None:
     if not account or len(entity.sights) < 2:
         raise Lie("a citizen's record lacks a part")
     walk, name = Walker.decode(entity.sights[0].sight), Name.decode(entity.sights[1].sight)
-    return Citizen(**vars(value), name=name.text, walk=walk, account=account)
+    return Citizen(**vars(value), name=name.name, walk=walk, account=account, handle=name.handle)
 
 
 class Vault(Struct, tag=0):
@@ -455,4 +495,4 @@ class House(Struct, tag=2):
     scroll: bytes
 
 
-Page = Vault | Journal | House
+Page = Vault | Journal | House | Lists | Box

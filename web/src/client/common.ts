@@ -9,5 +9,6 @@ export { Founding, TwoChains, type Certified, type Committee } from "./protocol/
 export type { Area, Card, Certificate, FoundingRecord, Header, SeatChange } from "./protocol/layouts.ts";
 export { LAST_ID } from "./protocol/listing.ts";
 export type { Account, AccountVerb } from "./protocol/records.ts";
+export * from "./social/index.ts";
 export type { PlaceInLine } from "./stream.ts";
 export { JoinRefused, type JoinOptions, type OpenOptions, type Proved, type RejoinOptions } from "./world.ts";

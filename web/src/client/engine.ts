@@ -11,6 +11,7 @@ export * from "./common.ts";
 export { GameClient as Client, type Fate, type Tick } from "./client.ts";
 export { defineGame } from "./game.ts";
 export type { EngineOutcome, EngineVerb, Entity, Game, Layouts, Thing, Types, TypesFor, TypesOf } from "./game.ts";
+export type { Member } from "./social/social.ts";
 export type { Applied } from "./world.ts";
 
 export class World<T extends Types> extends GameWorld<T, GameClient<T>> {

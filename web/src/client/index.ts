@@ -7,6 +7,7 @@ export * from "./rules/content.ts";
 export * from "./rules/land.ts";
 export * from "./rules/layouts.ts";
 export * from "./rules/market.ts";
+export { refusalOf, SOCIAL_VERSION, type Member } from "./rules/social.ts";
 export * from "./rules/tables.ts";
 export type { Person, Thing } from "./rules/things.ts";
 export { Client, World, type Applied, type Fate, type Tick } from "./stock.ts";

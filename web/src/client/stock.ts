@@ -11,7 +11,9 @@ import type { Follow } from "./protocol/layouts.ts";
 import { asSeen } from "./rules/career.ts";
 import { distance, Land, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Page, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
+import { societyOf } from "./rules/social.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
+import { Social } from "./social/social.ts";
 import * as world from "./world.ts";
 
 export interface Stock {
@@ -39,6 +41,9 @@ const HOLLOWMERE: Game<Stock> = {
 };
 
 export class World extends world.GameWorld<Stock, Client> {
+  /** Looks up handles, friends, mute lists and letters. */
+  readonly social: Social<Citizen> = new Social(societyOf(this));
+
   constructor(founding: Founding, urls: string[]) {
     super(HOLLOWMERE, founding, urls);
   }

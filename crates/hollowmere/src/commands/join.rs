@@ -74,7 +74,7 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let (id, fate) = (join.citizen, json::Fate::new(visit.describer(), &join, Some(&fate), vec![]));
     let joined = json!({ "citizen": id, "tick": fate.tick, "outcome": fate.outcome, "file": path });
     playing.report(&joined, || {
-        let (fate, path) = (words::fate(&fate), path.display());
+        let (fate, path) = (words::fate(&join, &fate), path.display());
         format!("{fate}\nYou are citizen {id}. Keep {path} safe: it holds your only key.")
     });
     Ok(())

@@ -1,5 +1,6 @@
 //! Every fact printed here is read from a verified proof, never from the witness's own JSON.
 
+use super::social;
 use crate::playing::{self, Answer, CitizenFile, Visit, words};
 use anyhow::{Context, ensure};
 use borsh::BorshDeserializeBounded;
@@ -32,6 +33,8 @@ enum What {
     Me,
     /// The nearest things of each kind that your citizen can see; with --json, all of them.
     Around,
+    #[command(flatten)]
+    Social(social::Look),
     /// A tick's certificate [default: the newest].
     Tick { tick: Option<Tick> },
     /// A citizen, creature, resource, plot or order book.
@@ -68,6 +71,11 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
     let describer = visit.describer();
     let found = match what {
         What::Me => me(&visit, &playing.citizen_file).await?,
+        What::Social(look) => {
+            let (found, words) = social::look(&visit, look).await?;
+            playing.print(&found, || words);
+            return Ok(());
+        }
         What::Entity { id } => {
             let (tick, proof) = entity(&visit, id, |_| true).await?;
             describe(&visit, tick, id, &proof)
@@ -92,10 +100,19 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
             }
             let (me, params) = (visit.citizen()?.citizen, Params(visit.founding.world));
             let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
-            let walk = record.context("this build cannot read the citizen's record")?.walk;
+            let record = record.context("this build cannot read the citizen's record")?;
+            let hidden = match record.handle() {
+                Some(_) => social::hidden(&visit).await?,
+                None => Default::default(),
+            };
             playing.print(&found, || {
-                let mut lines =
-                    vec![words::surroundings(&sights, (me, walk), &params, seen.tick())];
+                let mut lines = vec![words::surroundings(
+                    &sights,
+                    (me, record.walk),
+                    &hidden,
+                    &params,
+                    seen.tick(),
+                )];
                 if !sights.iter().any(|sight| sight.entity == me) {
                     lines.push("You are resting: others will see you when you next act.".into());
                 }
@@ -109,13 +126,13 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
             let path = format!("/v1/entities/{id}/pages/{number}");
             let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
             let (tick, proof) = present(&visit, &path, verify, |_| true).await?;
-            if !visit.is_hollowmere() {
+            let page = Page::decode(&proof.page).filter(|_| visit.is_hollowmere());
+            let Some(page) = page else {
                 let page = describer.page(&proof.page);
                 let found = json!({ "tick": tick, "id": id, "number": number, "page": page });
                 playing.print(&found, || lines(&found, "").join("\n"));
                 return Ok(());
-            }
-            let page = Page::decode(&proof.page).context("this build cannot read that page")?;
+            };
             let entry = |(tick, verb)| json!({ "tick": tick, "verb": Verb::decode(verb) });
             let entries = Vec::from_iter(page.entries().map(entry));
             let found = json!({ "tick": tick, "id": id, "number": number, "page": page, "entries": entries });
@@ -150,8 +167,8 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
             json!({ "tick": tick, "citizen": citizen, "receipts": receipts })
         }
         What::Fate { action } => {
-            let fate = fate(&visit, &action).await?;
-            playing.print(&json!(fate), || words::fate(&fate));
+            let (action, fate) = fate(&visit, &action).await?;
+            playing.print(&json!(fate), || words::fate(&action, &fate));
             return Ok(());
         }
     };
@@ -171,7 +188,7 @@ pub(super) fn proved<P: BorshDeserializeBounded>(
 }
 
 /// Asks for something as it is now. Unless the answer `is_expected`, the other witnesses are asked for a newer one.
-async fn present<P: BorshDeserializeBounded>(
+pub(super) async fn present<P: BorshDeserializeBounded>(
     visit: &Visit,
     path: &str,
     verify: impl Fn(&P, &Header) -> Result<(), BadProof>,
@@ -249,7 +266,7 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
     Ok(json!(json::Tick::new(&certified, &visit.founding)))
 }
 
-async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
+async fn fate(visit: &Visit, action: &str) -> anyhow::Result<(Action, json::Fate)> {
     let action: Action = match hex::decode(action) {
         Ok(bytes) => decode(&bytes)?,
         Err(_) => {
@@ -268,7 +285,8 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
                 proved.context("its number is used or its life is over, but no fate is proved")?;
         }
     }
-    Ok(json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new()))
+    let fate = json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new());
+    Ok((action, fate))
 }
 
 /// A field to a line, and a line to each item of a list.

@@ -21,6 +21,7 @@ pub mod reopen;
 pub mod replay;
 pub mod retire;
 pub mod share_history;
+mod social;
 pub mod status;
 pub mod test_world;
 pub mod try_module;

@@ -63,6 +63,11 @@ impl CitizenFile {
         SecretKey::from_seed(&self.secret)
     }
 
+    /// For opening letters.
+    pub fn secret(&self) -> &[u8; 32] {
+        &self.secret
+    }
+
     /// False for the next holder of a lapsed id, though it may have added the key.
     pub fn is_live_in(&self, account: &Account) -> bool {
         self.may_sign_for(account) && self.is_of(account)

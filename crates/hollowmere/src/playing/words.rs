@@ -3,11 +3,13 @@
 use hollowmere_client::Surroundings;
 use hollowmere_client::Wait;
 use hollowmere_gateway::json::{self, Fate, FateKind};
-use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
-use hollowmere_rules::{Citizen, Outcome, Page, Params, REACH, Sight, Skill, Tile, Verb, Walk};
+use hollowmere_protocol::{Action, EntityId, Tick, account::AccountOutcome};
+use hollowmere_rules::{
+    Citizen, Outcome, Page, Params, REACH, Sight, Skill, Tile, Verb, Walk, split_name,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Of each kind of thing in reach. Of a kind that is only further off, the nearest is shown.
 const NEAREST_SHOWN: usize = 3;
@@ -60,11 +62,30 @@ pub fn outcome(outcome: &Value) -> String {
     }
 }
 
-pub fn fate(fate: &Fate) -> String {
+/// A handle stands outside the quotes, where no name can put anything.
+pub fn name(text: &str) -> String {
+    match split_name(text) {
+        (name, Some(handle)) => format!("@{} {name:?}", handle.escape_debug()),
+        (name, None) => format!("{name:?}"),
+    }
+}
+
+/// The verbs of version 5 borrow older verbs' outcomes, whose own words would mislead.
+fn outcome_of(action: &Action, described: &Value) -> String {
+    match (Verb::decode(&action.verb), Outcome::deserialize(described)) {
+        (Some(verb), Ok(Outcome::Said)) if !matches!(verb, Verb::Say { .. }) => "done".into(),
+        (Some(verb), Ok(it)) if let Some(refusal) = verb.refusal(&it) => {
+            format!("failed: {refusal}")
+        }
+        _ => outcome(described),
+    }
+}
+
+pub fn fate(action: &Action, fate: &Fate) -> String {
     let tick = fate.tick.unwrap_or_default();
     match fate.fate {
         FateKind::Pending => "No fate yet.".into(),
-        FateKind::Applied => format!("Tick {tick}: {}", outcome(&fate.outcome)),
+        FateKind::Applied => format!("Tick {tick}: {}", outcome_of(action, &fate.outcome)),
         FateKind::Displaced => format!("Rejected in tick {tick}: another action took its number."),
         FateKind::Expired => format!("Rejected in tick {tick}: it expired unused."),
     }
@@ -106,6 +127,7 @@ pub fn crowd(around: &Surroundings) -> Option<String> {
 pub fn surroundings(
     sights: &[json::Sight],
     (me, walk): (EntityId, Walk),
+    hidden: &BTreeSet<EntityId>,
     params: &Params,
     tick: Tick,
 ) -> String {
@@ -126,12 +148,13 @@ pub fn surroundings(
                 Some(owner) => ("house".into(), plot.tile, format!(", owned by {owner}")),
                 None => ("free plot".into(), plot.tile, String::new()),
             },
-            Some(Sight::Name { text: name, .. }) => {
+            Some(Sight::Name { text, .. }) => {
                 if let Some((.., note)) = things.last_mut() {
-                    *note = format!(", {name:?}");
+                    *note = format!(", {}", name(&text));
                 }
                 continue;
             }
+            Some(Sight::Speech(_)) if hidden.contains(&id) => continue,
             Some(Sight::Speech(speech)) => {
                 if let Some((.., note)) = things.last_mut() {
                     *note += &format!(", who says {:?}", speech.text);

@@ -238,6 +238,28 @@ async fn no_vote_for_a_module_counts_until_the_last_seat_has_left_6df7ebea() {
     says(&eve, &format!("(module {module:.16}) is adopted")).await;
 }
 
+#[tokio::test]
+async fn a_world_on_the_module_of_version_4_votes_version_5_in_and_replays() {
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/modules/hollowmere-4.wasm");
+    let assemble = step("assemble").replace("--out", &format!("--module '{old}' --out"));
+    let (_home, mut operators) = founded_with(&assemble).await;
+    start(&mut operators, step("run")).await;
+    has_the_upgrade(&operators[0]).await;
+    let ada = &operators[0];
+    ada.run(&format!("hollowmere join Ada --at {}; hollowmere act deposit 5 coin", ada.url)).await;
+    ada.is_refused("hollowmere act handle ada", "has yet to vote for version 5").await;
+
+    let first_tick = agree_on_a_tick(&mut operators, 50).await;
+    let vote = "hollowmere amend --rules-version 5 --first-tick $FIRST_TICK";
+    join_all(operators[..3].iter().map(|it| it.run(vote))).await;
+    runs(&operators[3], ModuleName::of(hollowmere_rules::MODULE).unwrap().hash).await;
+    join_all(operators.iter().map(|it| passes(it, first_tick))).await;
+    let play = "hollowmere act handle ada; hollowmere act write ada Remember; hollowmere act withdraw 5 coin
+        hollowmere look letters";
+    assert!(operators[0].run(play).await.contains("@ada: \"Remember\""));
+    assert!(operators[0].run(step("replay")).await.contains(REPLAYED));
+}
+
 /// A vote that `amend` would refuse to cast.
 async fn votes_for(operator: &Person, wasm: &[u8], version: u32, first_tick: u64) {
     let listen_public = operator.url.strip_prefix("http://").unwrap().parse().ok();

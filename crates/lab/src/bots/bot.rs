@@ -13,12 +13,13 @@ use hollowmere_rules::{
     Area, Outcome, PART_THING, Record as Entity, Sight, Verb,
     play::{self, Player, Wish},
 };
-use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance, seq::IteratorRandom};
 
 use super::{
     Link, Order, Output, Plan, newcomer_url,
     plan::rank,
     record::{Kind, Sent, Tag, View, What},
+    society,
 };
 use crate::packets::Party;
 
@@ -170,6 +171,12 @@ impl Bot {
         let home = hollowmere_protocol::Area { x: self.home.x, y: self.home.y };
         let scene = seen.surroundings.as_ref().and_then(|around| around.scene(home));
         let body = |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?);
+        if kind == play::Kind::Social
+            && let Some((other, _)) =
+                society::members(seen).filter(|it| it.0 != self.citizen).choose(chance)
+        {
+            player.meet(other);
+        }
         let (random, rank) = (chance.random(), rank(TARGETS, skew, chance) as u32);
         let wish = Wish { kind, home: self.home, tick: seen.tick().0, random, rank };
         player.choose(&plan.params, wish, body)

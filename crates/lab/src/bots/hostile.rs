@@ -19,6 +19,7 @@ use super::{
     newcomer_url,
     plan::Share,
     record::{Kind, What},
+    society,
 };
 use crate::{packets::Party, workload::Hostile};
 
@@ -199,8 +200,14 @@ impl Attacker {
 
     pub fn spam(&mut self, bot: &mut Bot, plan: &Plan, due: Due, out: &mut Output) {
         let expiry = bot.client.seen().map_or(Tick(0), |seen| seen.tick()) + Action::LIFE_TICKS / 2;
+        let is_social = plan.workload.phases[due.phase as usize].mix.social > 0.0;
+        let victim =
+            bot.client.seen().filter(|_| is_social).and_then(|it| society::members(it).next());
         for _ in 0..SPAM_BURST {
-            let verb = bot.choose(plan, play::Kind::Move, 0.0, &mut self.chance);
+            let verb = match &victim {
+                Some(victim) => society::abuse(victim, &mut self.chance),
+                None => bot.choose(plan, play::Kind::Move, 0.0, &mut self.chance),
+            };
             let action = bot.sign(bot.next_sequence, expiry, &verb);
             self.submit_for(bot, action, Kind::Spam, due, out);
             bot.next_sequence += 1;

@@ -11,6 +11,7 @@ mod hostile;
 mod observers;
 mod plan;
 pub mod record;
+mod society;
 mod sockets;
 mod throng;
 mod troupe;

@@ -159,6 +159,7 @@ pub fn kind(mix: &Mix, rng: &mut impl Rng) -> Option<play::Kind> {
         (Some(Stash), mix.stash),
         (Some(Build), mix.build),
         (None, mix.join),
+        (Some(Social), mix.social),
     ];
     let mut left = rng.random::<f64>() * weights.iter().map(|(_, weight)| weight).sum::<f64>();
     let drawn = weights.into_iter().find(|(_, weight)| {

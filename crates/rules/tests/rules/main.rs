@@ -11,6 +11,7 @@ mod joining;
 mod market;
 mod mischief;
 mod playthrough;
+mod society;
 mod tables;
 mod vectors;
 

@@ -65,7 +65,11 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
     for verb in [Verb::Finish { quest: Quest::Firewood }, swap] {
         verbs.add("", &verb, &verb.encode());
     }
-    for bytes in ledger.records.values() {
+    let (town, social_verbs) = society::example();
+    social_verbs.iter().for_each(|verb| verbs.add("", verb, &verb.encode()));
+    let directory = town.params.directory().unwrap().ids();
+    let handles = town.ledger.records.range(directory).map(|(_, record)| record);
+    for bytes in ledger.records.values().chain(handles) {
         let record = Record::decode(bytes).unwrap();
         let is_free = matches!(record, Record::Plot(Plot { owner: None, .. }));
         // A citizen's example has its account among its fields.
@@ -96,6 +100,13 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
         if page.written > 0 {
             pages.add(&bytes[0].to_string(), &page, bytes);
         }
+    }
+    let bram = town.params.member(BRAM);
+    for number in [bram.lists_page(), bram.mailbox_page(ADA)] {
+        let bytes = &town.ledger.pages[&(BRAM, number)];
+        let page =
+            Hollowmere.describe(&Context::new(params), hollowmere_game::Subject::Page(bytes));
+        pages.add("", &page, bytes);
     }
     [
         ("account_verbs", account_verbs),
@@ -216,6 +227,6 @@ fn the_committed_vectors_are_what_the_rules_give() {
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     assert!(committed == made, "the rules' bytes changed");
     let count = |name: &str| made[name].as_array().unwrap().len();
-    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [19, 37, 9, 3, 7]);
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [25, 37, 10, 5, 7]);
     assert_eq!(["account_verbs", "account_outcomes"].map(count), [4, 8]);
 }

@@ -1,11 +1,11 @@
 //! The game that ships gives the same results as a module as it does natively.
 
 use crate::{
-    story::{Observed, Story, built, load, succession},
+    story::{Observed, Story, built, costly_social_ticks, load, succession},
     tape::{Taped, assert_v8_agrees},
 };
 use hollowmere_game::{Context, Entity, Subject, WorldParams};
-use hollowmere_protocol::{Founding, decode};
+use hollowmere_protocol::{Founding, Inputs, decode};
 use hollowmere_rules::{MODULE as MODULE_BYTES, *};
 use hollowmere_sandbox::{About, Module};
 use hollowmere_state::{Execute, Executor, Hint, Native, Rules, Threads, World, call};
@@ -223,6 +223,47 @@ fn the_heaviest_citizen_does_everything_within_three_quarters_of_its_fuel() {
         }
     }
     assert!(done.len() >= 13, "only these verbs succeeded: {done:x?}");
+}
+
+#[test]
+fn the_costliest_handles_lists_and_letters_get_the_same_hashes_within_three_quarters_of_their_fuel()
+{
+    let params = WorldParams::derive(11, 300, 1_000, 4);
+    let mut stories = [(NATIVE as &dyn Rules, 1), (thrifty(), 3)]
+        .map(|(rules, threads)| Story::new(rules, newest(&params), threads));
+    for story in &mut stories {
+        (0..2).for_each(|id| burden(story, id, Tile { x: 16, y: 16 }, ORDERS_MAX));
+        // The directory's part for the first handle has room for just one more.
+        let id = Params(params).directory().unwrap().id_of(&("m".repeat(15) + "aaaaa"));
+        let body = [vec![0x70], vec![9; 12 * 340]].concat();
+        story.world = story.world.with_record(id, Entity::unseen(&body).begin_record(0));
+    }
+    for (name, verbs) in costly_social_ticks(300) {
+        let inputs = stories[0].inputs(verbs);
+        let [native, boxed] = stories.each_mut().map(|story| story.tick(&inputs));
+        assert_eq!((native.header, &boxed.faults[..]), (boxed.header, &[][..]), "{name}");
+        for (_, receipt) in boxed.receipts.iter() {
+            let outcome = Outcome::decode(&receipt.outcome).unwrap();
+            assert!(outcome.changed_state(), "{name}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn under_version_4_the_module_does_what_that_of_version_4_does() {
+    let params = WorldParams::derive(11, 300, 2_000, 4);
+    let old = load(include_bytes!("../../../../vectors/modules/hollowmere-4.wasm"));
+    let context = Context { version: 4, ..Context::new(&params) };
+    let mut stories = [old, *MODULE].map(|module| Story::new(module, context, 1));
+    let mut mob = Mob::new(&params, 1, 30);
+    for (_, verbs) in costly_social_ticks(8) {
+        let (tick, world) = (stories[0].header.tick.0 + 1, &stories[0].world);
+        let mut actions = replica::inputs(mob.deeds(tick, 100, |id| world.record(id))).to_vec();
+        actions.extend(stories[0].inputs(verbs).iter().cloned());
+        let inputs = Inputs::new(actions);
+        let [old, new] = stories.each_mut().map(|story| story.tick(&inputs).header);
+        assert_eq!(old, new);
+    }
 }
 
 #[test]

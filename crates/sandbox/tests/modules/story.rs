@@ -2,6 +2,7 @@
 
 use hollowmere_game::{Call, Context, Json, Subject, WorldParams};
 use hollowmere_protocol::{FoundingRecord, Header, Inputs, account::Account};
+use hollowmere_rules::Verb;
 use hollowmere_sandbox::Module;
 use hollowmere_state::{
     CallLedger, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader, Rulebook,
@@ -162,4 +163,41 @@ impl Story {
         (self.world, self.header) = (executed.world.clone(), executed.header);
         executed
     }
+}
+
+type Verbs = Vec<(u32, Vec<u8>)>;
+
+/// Ticks that make the verbs of version 5 as costly as they can be. Each has a name, and one action for each of
+/// `count` citizens. All succeed if `count` is a multiple of 4 and over 256.
+pub fn costly_social_ticks(count: u32) -> Vec<(&'static str, Verbs)> {
+    let tick = |name, verb: &dyn Fn(u32) -> (u32, Verb)| {
+        (name, (0..count).map(verb).map(|(id, verb)| (id, verb.encode())).collect())
+    };
+    let letter = |to, length| Verb::Letter { to, sealed: vec![7; length] };
+    let mut ticks = vec![tick("claims", &|id| {
+        let digit = |place: u32| char::from(b"abcefghknoprstxy"[(id >> (4 * place) & 15) as usize]);
+        let handle = "m".repeat(15) + &String::from_iter((0..5).map(digit));
+        (id, Verb::ClaimHandle { handle })
+    })];
+    // Each id goes to the front of the list, which moves all others.
+    ticks.extend((0..15).map(|round| {
+        let citizens = Vec::from_iter((0..62).map(|at| u32::MAX - 59 * round - at));
+        let (citizens, is_on) = (&citizens, true);
+        tick("mutes", &|id| (id, Verb::Mute { citizens: citizens.clone(), is_on }))
+    }));
+    let others = |id: u32, step: u32| (id + 4 * step) % count;
+    ticks.push(tick("subscriptions", &|id| {
+        (id, Verb::Subscribe { citizen: others(id, 1), is_on: true })
+    }));
+    ticks.extend((1..=64).map(|step| {
+        tick("friends", &|id| (id, Verb::Befriend { citizen: others(id, step), is_on: true }))
+    }));
+    // A mailbox of short letters has the most to look through, and a long one then pushes three out.
+    for (name, length, steps) in [("short letters", 108, 1..33), ("long letters", 247, 33..35)] {
+        ticks.extend(steps.map(|step| tick(name, &|id| (others(id, step), letter(id, length)))));
+    }
+    let length = |id| if id % 16 < 4 { 247 } else { 108 };
+    ticks.push(tick("letters to one", &|id| (id, letter(0, length(id)))));
+    ticks.push(tick("visits", &|id| (id, Verb::Visit { citizen: others(id, 1) })));
+    ticks
 }

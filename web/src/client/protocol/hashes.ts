@@ -8,7 +8,7 @@ import { ActionBody, FoundingRecord, Header, Receipt } from "./layouts.ts";
 export const EMPTY: Uint8Array = new Uint8Array(32);
 export const isEmpty = (hash: Uint8Array) => hash.every((byte) => byte === 0);
 
-function keyed(name: string): (data: Uint8Array) => Uint8Array {
+export function keyed(name: string): (data: Uint8Array) => Uint8Array {
   const key = new Uint8Array(32);
   key.set(toUtf8(`hollowmere/${name}`));
   return (data) => blake3(data, { key });

@@ -3,6 +3,7 @@
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
 import { ACCOUNT_OUTCOMES, ACCOUNT_VERB_TAGS, ACCOUNT_VERBS, RawRecord, type Account } from "../protocol/records.ts";
+import { SOCIAL_BODIES, SOCIAL_BODY_TAGS, SOCIAL_PAGE_TAGS, SOCIAL_PAGES } from "../social/layouts.ts";
 import { frozen } from "../values.ts";
 import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
 
@@ -89,6 +90,7 @@ const VERB_TAGS = {
   move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
   cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, ...ACCOUNT_VERB_TAGS,
   equip: 0x10, mend: 0x11, claim: 0x12, offer: 0x33, accept: 0x34, retract: 0x15, finish: 0x16, swap: 0x17,
+  claim_handle: 0xf8, befriend: 0xf9, mute: 0xfa, subscribe: 0xfb, letter: 0xfc, visit: 0x3d,
 };
 
 const verbs = {
@@ -112,6 +114,12 @@ const verbs = {
   retract: {},
   finish: { quest: b.oneOf(namesOf(QUESTS)) },
   swap: { good: Good, worn: b.option(Good) },
+  claim_handle: { handle: b.string },
+  befriend: { citizen: b.u32, is_on: b.bool },
+  mute: { citizens: b.list(b.u32), is_on: b.bool },
+  subscribe: { citizen: b.u32, is_on: b.bool },
+  letter: { to: b.u32, sealed: b.bytes },
+  visit: { citizen: b.u32 },
 };
 export const Verb = b.union(verbs, VERB_TAGS);
 export type Verb = b.Of<typeof Verb>;
@@ -191,15 +199,26 @@ const belongings = {
 const book = { good: Good, last_price: b.u32, bids: b.list(Level), asks: b.list(Level) };
 const pool = { ...limit, amount: b.u64, filled: b.u64, coins: b.u64 };
 const Body = b.union(
-  { citizen: belongings, book, pool, spare: { next: b.u32 } },
-  { citizen: 0, book: 4, pool: 5, spare: 6 },
+  { citizen: belongings, book, pool, spare: { next: b.u32 }, ...SOCIAL_BODIES },
+  { citizen: 0, book: 4, pool: 5, spare: 6, ...SOCIAL_BODY_TAGS },
 );
 type Body = b.Of<typeof Body>;
 const SPEECH_TICKS = 20;
 
+/** Between a name and its handle. No join can put a tab into a name. */
+const HANDLE_MARK = "\t@";
+
+/** Parts the text of the sight `name`. */
+export function splitName(text: string): { name: string; handle?: string } {
+  const at = text.indexOf(HANDLE_MARK);
+  return at < 0 ? { name: text } : { name: text.slice(0, at), handle: text.slice(at + HANDLE_MARK.length) };
+}
+
 /** With its account. */
 export type Citizen = Extract<Body, { type: "citizen" }> & {
   name: string;
+  /** Unique, unlike the name. */
+  handle?: string;
   walk: Walk;
   speech: Speech | null;
   offer: Offer | null;
@@ -207,7 +226,7 @@ export type Citizen = Extract<Body, { type: "citizen" }> & {
 
 /** `Record` in the rules; that name is taken in TypeScript. */
 export type EntityRecord =
-  Citizen | Extract<Body | Sight, { type: "resource" | "creature" | "plot" | "book" | "pool" | "spare" }>;
+  Citizen | Extract<Body | Sight, { type: "resource" | "creature" | "plot" | "book" | "pool" | "spare" | "handles" }>;
 export const EntityRecord = b.mapped(RawRecord, assemble, layOut);
 
 function assemble({ sights, body, account }: RawRecord): EntityRecord {
@@ -218,7 +237,7 @@ function assemble({ sights, body, account }: RawRecord): EntityRecord {
   b.check(first?.type === "citizen" && name?.type === "name" && account, "a citizen's record lacks a part");
   const speech = said?.type === "speech" ? { at: said.at, text: said.text } : null;
   const offer = offered?.type === "offer" ? { to: offered.to, until: offered.until, terms: offered.terms } : null;
-  return { ...rest, name: name.text, walk: first.walk, speech, offer, ...account };
+  return { ...rest, ...splitName(name.text), walk: first.walk, speech, offer, ...account };
 }
 
 /** What others see of the gear: all that is not broken. */
@@ -228,14 +247,15 @@ export const lookOf = ({ gear }: Career) =>
 function layOut(record: EntityRecord): RawRecord {
   const areaOf = ({ x, y }: Tile) => ({ x: x >> 5, y: y >> 5 });
   const seen = (sight: Sight, until: number | null = null) => ({ until, bytes: b.encode(Sight, sight) });
-  if (record.type === "book" || record.type === "pool" || record.type === "spare")
+  if (record.type === "book" || record.type === "pool" || record.type === "spare" || record.type === "handles")
     return { area: null, sights: [], body: b.encode(Body, record), account: null };
   if (record.type !== "citizen") {
     const area = areaOf(record.type === "creature" ? record.den : record.tile);
     return { area, sights: [seen(record)], body: new Uint8Array(), account: null };
   }
-  const { walk, name, speech, offer } = record;
-  const sights = [seen({ type: "citizen", walk }), seen({ type: "name", text: name, look: lookOf(record.career) })];
+  const { walk, name, handle, speech, offer } = record;
+  const text = handle === undefined ? name : name + HANDLE_MARK + handle;
+  const sights = [seen({ type: "citizen", walk }), seen({ type: "name", text, look: lookOf(record.career) })];
   if (speech) sights.push(seen({ type: "speech", ...speech }, speech.at + SPEECH_TICKS));
   else if (offer) sights.push({ until: null, bytes: new Uint8Array() });
   if (offer) sights.push(seen({ type: "offer", ...offer }, offer.until + 1));
@@ -248,5 +268,8 @@ export type Pool = Extract<EntityRecord, { type: "pool" }>;
 export type Plot = Extract<EntityRecord, { type: "plot" }>;
 
 const scroll = { written: b.u32, scroll: b.bytes };
-export const Page = b.union({ vault: { holds: Goods, ...scroll }, journal: scroll, house: scroll });
+export const Page = b.union(
+  { vault: { holds: Goods, ...scroll }, journal: scroll, house: scroll, ...SOCIAL_PAGES },
+  { vault: 0, journal: 1, house: 2, ...SOCIAL_PAGE_TAGS },
+);
 export type Page = b.Of<typeof Page>;

@@ -4,6 +4,7 @@ import { eachEntry, entityOf } from "../protocol/trie.ts";
 import { copyOf } from "../values.ts";
 import {
   Sight,
+  splitName,
   type Creature,
   type Look,
   type Offer,
@@ -18,6 +19,8 @@ export interface Person {
   walk: Walk;
   /** Written by a stranger, like `speech`: never treat it as markup. */
   name: string;
+  /** Unique, unlike the name, which may itself look like one: show it in a way that no name can have. */
+  handle?: string;
   look: Look;
   /** Its text has a line for each saying of that tick. */
   speech: Speech | null;
@@ -35,8 +38,8 @@ export const thingsIn = byLeaf(decodeLeaf, (things) => things.map(copyThing));
 /** A crowd is thousands of people in each tick, and objects of a known shape are copied several times as fast. */
 function copyThing(thing: Thing): Thing {
   if (thing.type !== "citizen" || thing.offer) return copyOf(thing);
-  const { id, type, walk, name, look, speech } = thing;
-  return {
+  const { id, type, walk, name, handle, look, speech } = thing;
+  const copy: Thing = {
     id,
     type,
     walk: { to: { x: walk.to.x, y: walk.to.y }, from_dx: walk.from_dx, from_dy: walk.from_dy, started: walk.started },
@@ -44,6 +47,8 @@ function copyThing(thing: Thing): Thing {
     look: { tool: look.tool, weapon: look.weapon, armour: look.armour },
     speech: speech && { at: speech.at, text: speech.text },
   };
+  if (handle !== undefined) copy.handle = handle;
+  return copy;
 }
 
 function decodeLeaf(bytes: Uint8Array): Thing[] {
@@ -55,7 +60,7 @@ function decodeLeaf(bytes: Uint8Array): Thing[] {
     if (sight.type === "citizen") things.push({ id, ...sight, name: "", look: bare(), speech: null });
     else if (sight.type !== "name" && sight.type !== "speech" && sight.type !== "offer") things.push({ id, ...sight });
     else if (last?.id !== id || last.type !== "citizen") return;
-    else if (sight.type === "name") [last.name, last.look] = [sight.text, sight.look];
+    else if (sight.type === "name") Object.assign(last, splitName(sight.text), { look: sight.look });
     else if (sight.type === "offer") last.offer = { to: sight.to, until: sight.until, terms: sight.terms };
     else last.speech = { at: sight.at, text: sight.text };
   });

@@ -292,6 +292,7 @@ function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: 
   if (!record) return "vacant";
   if (record.type === "citizen") return record.name;
   if (record.type === "book") return `the order book for ${record.good}`;
+  if (record.type === "handles") return "a part of the directory of handles";
   if (record.type === "pool") return `orders to ${record.side} ${record.good} at ${record.price}`;
   return record.type === "spare" ? "a spare id of the market" : thingInWords({ id, ...record }, certified.tick);
 }
