@@ -3,7 +3,10 @@
 //! Borsh's errors hold text, so its derived code passes every field through memory. In a module, that
 //! was half of an action's time: `journal/game-kit.md`. A test holds these to the derived encodings.
 
-use crate::{Career, Experience, Gear, Good, Tile, Walk, Worn};
+use crate::{
+    Career, Experience, Gear, Good, Tile, Verb, Walk, Worn,
+    verb::{ATTACK_TAG, GATHER_TAG, MOVE_TAG},
+};
 use borsh::{BorshSerialize, io};
 
 /// What is left to read.
@@ -48,6 +51,18 @@ impl Fields<'_> {
         let to = Tile { x: fields.u16()?, y: fields.u16()? };
         let [from_dx, from_dy] = fields.bytes()?.map(u8::cast_signed);
         Some(Walk { to, from_dx, from_dy, started: fields.u32()? })
+    }
+
+    /// The three verbs that make four fifths of all actions. Every version has them.
+    #[inline(always)]
+    pub fn common_verb(self) -> Option<Verb> {
+        let mut fields = Fields(<&[u8; 5]>::try_from(self.0).ok()?);
+        match fields.u8()? {
+            MOVE_TAG => Some(Verb::Move { to: Tile { x: fields.u16()?, y: fields.u16()? } }),
+            GATHER_TAG => Some(Verb::Gather { resource: fields.u32()? }),
+            ATTACK_TAG => Some(Verb::Attack { creature: fields.u32()? }),
+            _ => None,
+        }
     }
 
     #[inline(always)]
@@ -145,6 +160,17 @@ impl io::Write for Room<'_> {
 mod tests {
     use super::*;
     use crate::{decode, decode_first, hash};
+
+    #[test]
+    fn the_common_verbs_are_read_as_borsh_does() {
+        let bytes =
+            (0..=255).flat_map(|tag| (0..7).map(move |end| [tag, 1, 2, 3, 4, 5][..end].to_vec()));
+        let read = bytes.filter_map(|bytes| Some((Fields(&bytes).common_verb()?, decode(&bytes))));
+        assert_eq!(
+            read.inspect(|(ours, theirs)| assert_eq!(Some(ours), theirs.as_ref())).count(),
+            3
+        );
+    }
 
     #[test]
     fn any_bytes_are_read_and_written_as_borsh_does() {

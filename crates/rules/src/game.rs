@@ -3,6 +3,7 @@
 use crate::{
     Citizen, Failure, Outcome, Page, Params, Record, Sight, VERSION_SOCIAL, Verb,
     clearing::Clearing,
+    fields::Fields,
     first_page, first_record,
     founding::{Chance, first_vaults, house_pages},
     page::{in_turn, journal_page, vault_page},
@@ -103,7 +104,7 @@ impl Game for Hollowmere {
         if call.verb.first() == Some(&SAY_TAG) {
             return own_page(journal_page(first_vaults(params, call.citizen), call.sequence));
         }
-        match Verb::decode(call.verb) {
+        match Fields(call.verb).common_verb().or_else(|| Verb::decode(call.verb)) {
             Some(
                 Verb::Gather { resource: id }
                 | Verb::Attack { creature: id }
@@ -146,7 +147,8 @@ impl Game for Hollowmere {
 fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcome, Failure> {
     let (params, version, tick) = (&Params(*context.world), context.version, context.tick);
     // A build that lacks a later version's rows cannot decode them, and all builds must agree.
-    let verb = Verb::decode(call.verb).filter(|verb| verb.since() <= version);
+    let known = || Verb::decode(call.verb).filter(|verb| verb.since() <= version);
+    let verb = Fields(call.verb).common_verb().or_else(known);
     let verb = verb.ok_or(Failure::Malformed)?;
     if verb.is_social() {
         return society::act(context, call, ledger, verb);

@@ -8,6 +8,8 @@ use core::fmt;
 
 pub const SPEECH_BYTES_MAX: usize = 100;
 pub(crate) const MOVE_TAG: u8 = 0x01;
+pub(crate) const GATHER_TAG: u8 = 0x04;
+pub(crate) const ATTACK_TAG: u8 = 0x06;
 pub(crate) const SAY_TAG: u8 = 0x83;
 pub(crate) const TRADE_TAG: u8 = 0x27;
 pub(crate) const CANCEL_TAG: u8 = 0x28;
@@ -24,10 +26,10 @@ data! {
         /// A move by waystone: arrives at once, anywhere in that area.
         Travel { area: Area } = 0x22,
         Say { text: String } = SAY_TAG,
-        Gather { resource: u32 } = 0x04,
+        Gather { resource: u32 } = GATHER_TAG,
         /// Makes as many as the bag allows, up to `times`.
         Craft { recipe: Recipe, times: u16 } = 0x05,
-        Attack { creature: u32 } = 0x06,
+        Attack { creature: u32 } = ATTACK_TAG,
         /// Takes part in this tick's auction, at `price` or better. The rest waits as an order.
         Trade { side: Side, good: Good, price: u32, amount: u32 } = TRADE_TAG,
         /// Closes an order, and collects what it has bought or earned while it waited.
