@@ -68,6 +68,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
 | [joining](joining.md) | Who gets a slot, when keys are free? |
 | [market](market.md) | How do 400,000 trade, so that neither speed nor numbers count and every cost is bounded? |
+| [social](social.md) | How do players find, write to and shut out each other, without a change to the engine or to old clients? |
 | [gift-and-land](gift-and-land.md) | What may a newcomer have and hold, when a swarm can be ten thousand newcomers? |
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [rules-interface](rules-interface.md) | How can rules that are not compiled in be played by the same executor? |
