@@ -33,7 +33,7 @@ pub struct Member {
 pub struct Letter {
     pub from: EntityId,
     pub tick: u32,
-    /// `None` if it was not written to this key. It is a stranger's text: never treat it as markup.
+    /// `None` if none of the keys opens it. It is a stranger's text: never treat it as markup.
     pub text: Option<String>,
 }
 
@@ -115,15 +115,16 @@ pub trait Social {
         self.members(&ids).await
     }
 
-    /// Its letters, oldest first, opened with the key that has this `secret`.
+    /// Its letters, oldest first, opened with these keys. Give every owner's key that it has had.
     async fn letters(
         &mut self,
         member: &Member,
-        secret: &[u8; 32],
+        secrets: &[[u8; 32]],
     ) -> Result<Vec<Letter>, Self::Error> {
         let (world, to) = (self.founding().id(), member.id);
         let open = |hollowmere_rules::social::Letter { from, tick, sealed }| {
-            let text = letters::open(letters::Address { world, from, to }, secret, &sealed);
+            let address = letters::Address { world, from, to };
+            let text = secrets.iter().find_map(|secret| letters::open(address, secret, &sealed));
             Letter { from, tick, text }
         };
         Ok(self.mailbox(member).await?.letters.into_iter().map(open).collect())

@@ -208,7 +208,7 @@ pub async fn look(visit: &Visit, look: Look) -> anyhow::Result<(Value, String)> 
 async fn letters(lookups: &mut Lookups<'_>) -> anyhow::Result<Vec<(Value, String)>> {
     let own = lookups.own().await?;
     let hidden = lookups.hidden(&own).await?;
-    let mut letters = lookups.letters(&own, lookups.0.citizen()?.secret()).await?;
+    let mut letters = lookups.letters(&own, &lookups.0.citizen()?.secrets()).await?;
     letters.retain(|letter| !hidden.contains(&letter.from));
     let writers = Vec::from_iter(BTreeSet::from_iter(letters.iter().map(|letter| letter.from)));
     let writers = lookups.members(&writers).await?;

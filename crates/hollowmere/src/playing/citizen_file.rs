@@ -26,6 +26,9 @@ pub struct CitizenFile {
     /// The new key of each `replace-key` that may have applied. So a copy of this one file always holds the live key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     next_keys: Vec<NextKey>,
+    /// The keys that `replace-key` has ended, which alone open the letters of their time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    past_keys: Vec<PastKey>,
     pub gateways: Vec<String>,
     pub founding: FoundingRecord,
 }
@@ -37,6 +40,9 @@ struct NextKey {
     safe_until: Option<Tick>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct PastKey(#[serde(with = "hex")] [u8; 32]);
+
 impl CitizenFile {
     /// With a fresh key.
     pub fn new(citizen: EntityId, gateways: Vec<String>, founding: FoundingRecord) -> Self {
@@ -46,6 +52,7 @@ impl CitizenFile {
             has_joined: false,
             safe_until: None,
             next_keys: Vec::new(),
+            past_keys: Vec::new(),
             gateways,
             founding,
         }
@@ -56,7 +63,8 @@ impl CitizenFile {
     }
 
     fn with_key(&self, &NextKey { secret, safe_until }: &NextKey) -> Self {
-        Self { secret, has_joined: false, safe_until, next_keys: Vec::new(), ..self.clone() }
+        let (next_keys, past_keys) = (Vec::new(), Vec::new());
+        Self { secret, has_joined: false, safe_until, next_keys, past_keys, ..self.clone() }
     }
 
     pub fn key(&self) -> SecretKey {
@@ -64,8 +72,8 @@ impl CitizenFile {
     }
 
     /// For opening letters.
-    pub fn secret(&self) -> &[u8; 32] {
-        &self.secret
+    pub fn secrets(&self) -> Vec<[u8; 32]> {
+        self.past_keys.iter().map(|key| key.0).chain([self.secret]).collect()
     }
 
     /// False for the next holder of a lapsed id, though it may have added the key.
@@ -108,7 +116,8 @@ impl CitizenFile {
     }
 
     /// Writes `successor` over this file, unless `path` has been given another meanwhile.
-    pub fn give_way(&self, path: &Path, successor: &Self) -> anyhow::Result<()> {
+    pub fn give_way(&self, path: &Path, successor: &mut Self) -> anyhow::Result<()> {
+        successor.past_keys = self.secrets().into_iter().map(PastKey).collect();
         if !self.is_at(path) {
             successor.add_to_spares(path)?;
             bail!(

@@ -43,7 +43,7 @@ async fn every_command_in_the_guide_to_friends_works_and_a_bot_answers_a_letter(
     assert_eq!(ada.record.walk.to.distance(bram.position()), 1);
     let own = patiently(bram.find("bram")).await.unwrap().unwrap();
     for (secret, text) in [(bram.secret, Some("Meet me by the mere".into())), (pest.secret, None)] {
-        let letters = patiently(bram.letters(&own, &secret)).await.unwrap();
+        let letters = patiently(bram.letters(&own, &[secret])).await.unwrap();
         assert_eq!(
             Vec::from_iter(letters.into_iter().map(|it| (it.from, it.text))),
             [(ada.id, text)]
@@ -67,4 +67,12 @@ async fn every_command_in_the_guide_to_friends_works_and_a_bot_answers_a_letter(
     let after = shown().await;
     assert!(after.contains("On my") && after.contains(r#"@pest "@bram""#), "{after}");
     assert!(!after.contains("Free coins"), "{after}");
+
+    let keys =
+        "hollowmere act replace-key; hollowmere act replace-key; hollowmere act grant bot.json";
+    world.run(keys).await.unwrap();
+    for (file, text) in [("citizen.json", "On my"), ("bot.json", "not written to this key")] {
+        let letters = world.run(&format!("hollowmere look letters --as {file}")).await.unwrap();
+        assert!(letters.contains(text), "{letters}");
+    }
 }
