@@ -12,7 +12,19 @@ const SCREENS = {
   phone: { viewport: { width: 375, height: 553 }, isMobile: true, hasTouch: true, reducedMotion: "reduce" },
   laptop: { viewport: { width: 1366, height: 657 }, reducedMotion: "reduce" },
 } as const;
-const PANELS = ["Bag", "Craft", "Skills", "Market", "Bank", "Build", "Travel", "Proofs", "Keys", "Witnesses"];
+const PANELS = [
+  "Bag",
+  "Craft",
+  "Skills",
+  "Market",
+  "Bank",
+  "Build",
+  "Travel",
+  "Friends",
+  "Proofs",
+  "Keys",
+  "Witnesses",
+];
 
 const stage = new Stage();
 

@@ -21,6 +21,7 @@ export interface Line {
   id: number;
   at: number;
   name: string;
+  handle?: string;
   text: string;
 }
 

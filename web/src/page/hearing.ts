@@ -6,10 +6,16 @@ import type { Game } from "./game.ts";
 
 export const SPEECH_TICKS = 12;
 
+export interface Named {
+  id: number;
+  name: string;
+  handle?: string;
+}
+
 export class Hearing {
   readonly floods = new Floods((citizen) => this.isTrusted(citizen));
   /** The names in the chat that more than one citizen has, in the chat or in sight. */
-  sharedNames = new Set<string>();
+  #sharedNames = new Set<string>();
 
   constructor(readonly game: Game) {}
 
@@ -18,12 +24,17 @@ export class Hearing {
   }
 
   isMuted(citizen: number): boolean {
-    return this.game.saved.muted.includes(citizen);
+    return this.game.saved.muted.includes(citizen) || this.game.society.isListed(citizen);
   }
 
   isTrusted(citizen: number): boolean {
-    const { saved } = this.game;
-    return citizen === saved.citizen || Boolean(saved.unfolded?.includes(citizen));
+    const { saved, society } = this.game;
+    return citizen === saved.citizen || society.isFriend(citizen) || Boolean(saved.unfolded?.includes(citizen));
+  }
+
+  /** Whether the name could pass for another's, for a handle, or for no name at all. */
+  needsNumber({ name, handle }: Named): boolean {
+    return !handle && (this.#sharedNames.has(name) || /^\P{L}*$|@/u.test(name.normalize("NFKC")));
   }
 
   /** Whether the citizen's speech is kept off the map. */
@@ -35,19 +46,19 @@ export class Hearing {
     const lines: Line[] = [];
     for (const thing of things) {
       if (thing.type !== "citizen" || !thing.speech) continue;
-      const { id, name, speech } = thing;
+      const { id, name, handle, speech } = thing;
       const old = before.get(id);
       // Of someone who has just come into sight, only fresh words are heard.
       const isNew = old?.type === "citizen" ? old.speech?.at !== speech.at : now - speech.at <= SPEECH_TICKS;
       if (!isNew || this.isMuted(id)) continue;
       // Several lines that were said in one tick come as one speech.
-      for (const text of speech.text.split("\n")) lines.push({ id, name, at: now, text });
+      for (const text of speech.text.split("\n")) lines.push({ id, name, handle, at: now, text });
     }
     this.floods.hear(now, lines);
 
     const speakers = new Map(this.lines.map(({ name, id }) => [name, id]));
     const named = [...this.lines, ...things.filter((thing) => thing.type === "citizen")];
-    this.sharedNames = new Set(
+    this.#sharedNames = new Set(
       named.filter(({ name, id }) => (speakers.get(name) ?? id) !== id).map(({ name }) => name),
     );
   }

@@ -23,6 +23,11 @@ export class KeyChanges {
     return this.keyring.of(this.game.key!.citizen);
   }
 
+  /** Of all keys that may open a letter, also those that were revoked since it was written. */
+  get secrets(): Hex[] {
+    return this.#held.filter(({ isLent }) => !isLent).map(({ secret }) => secret);
+  }
+
   /** Whether a replacement of the key in use, by any tab or an earlier page, may still apply. */
   get isReplacingKey(): boolean {
     if (this.#announcing.has("replace_key")) return true;

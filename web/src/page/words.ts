@@ -2,7 +2,18 @@
 
 import type { Citizen, CreatureKind, Failure, Fate, Good, Goods, Harm, Lot } from "../client/index.ts";
 import type { Outcome, Thing, Verb } from "../client/index.ts";
-import { creatureHealth, CREATURES, isFree, ITEMS, level, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
+import {
+  creatureHealth,
+  CREATURES,
+  isFree,
+  ITEMS,
+  level,
+  QUESTS,
+  RECIPES,
+  refusalOf,
+  RESOURCES,
+  stock,
+} from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 import type { Deed } from "./deeds.ts";
 
@@ -10,6 +21,7 @@ export const figure = (value: number) => value.toLocaleString("en");
 /** At most five characters, and never more than the value. */
 export const compact = (value: number): string =>
   value < 10_000 ? figure(value) : value.toLocaleString("en", { notation: "compact", roundingMode: "floor" });
+export const some = (amount: number, thing: string) => `${figure(amount)} ${thing}${amount === 1 ? "" : "s"}`;
 export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 
 /** Typed or pasted text as the rules take it: a control character, such as a tab, becomes a space. */
@@ -96,6 +108,18 @@ export function verbInWords(verb: Verb): string {
     case "deposit":
     case "withdraw":
       return `${verb.type === "deposit" ? "Deposit" : "Withdraw"} ${count(verb.amount, verb.good)}`;
+    case "claim_handle":
+      return `Take the handle @${verb.handle}`;
+    case "befriend":
+      return verb.is_on ? "Add a friend" : "Remove a friend";
+    case "mute":
+      return `${verb.is_on ? "List" : "Unlist"} ${some(verb.citizens.length, "muted citizen")}`;
+    case "subscribe":
+      return verb.is_on ? "Subscribe to a mute list" : "Unsubscribe from a mute list";
+    case "letter":
+      return "Send a letter";
+    case "visit":
+      return `Go to citizen ${verb.citizen}`;
     default:
       return verb.type[0]!.toUpperCase() + verb.type.slice(1).replace("_", " ");
   }
@@ -159,6 +183,12 @@ export function outcomeInWords(outcome: Outcome): string {
   }
 }
 
+/** The verbs of handles, lists and letters borrow the outcomes of others, so the verb decides what one means. */
+export function resultInWords(verb: Verb | null | undefined, outcome: Outcome): string {
+  if (verb && verb.type !== "say" && outcome.type === "said") return `Done: ${verbInWords(verb).toLowerCase()}`;
+  return (verb && refusalOf(verb, outcome)) ?? outcomeInWords(outcome);
+}
+
 export const REVOKED = "its key was revoked";
 export const notDoneInWords = (verb: Verb, why: string): string => `“${verbInWords(verb)}” was not done: ${why}`;
 
@@ -167,13 +197,13 @@ export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
   return isKeyRevoked ? REVOKED : "it did not reach the witnesses in time";
 }
 
-export const fateInWords = (fate: Fate): string =>
-  fate.type === "applied" ? outcomeInWords(fate.outcome) : `Not done: ${rejectionInWords(fate)}`;
+export const fateInWords = (fate: Fate, verb?: Verb): string =>
+  fate.type === "applied" ? resultInWords(verb, fate.outcome) : `Not done: ${rejectionInWords(fate)}`;
 
 /** An outcome says what was asked for, and a rejection does not. */
 export function deedInWords({ verb, fate, isKeyRevoked }: Deed): string {
   if (!fate) return verbInWords(verb);
-  if (fate.type === "applied") return outcomeInWords(fate.outcome);
+  if (fate.type === "applied") return resultInWords(verb, fate.outcome);
   return notDoneInWords(verb, rejectionInWords(fate, isKeyRevoked));
 }
 

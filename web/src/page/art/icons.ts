@@ -5,7 +5,7 @@ import { drawArmour, drawCape, drawHeld } from "./gear.ts";
 import { paint, shade, type Pen } from "./pen.ts";
 
 export type IconName =
-  Good | "bag" | "skills" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "heart";
+  Good | "bag" | "skills" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "friends" | "heart";
 
 const slab = (pen: Pen, top: string, front: string, side: string) => {
   pen.shape(front, "M-16 0 L7 3 L7 12 L-16 9Z");
@@ -135,6 +135,12 @@ const ICONS: Partial<Record<IconName, (pen: Pen, good: Good) => void>> = {
   proofs(pen) {
     pen.shape("#5fd0a0", "M0 -15 Q7 -10 13 -10 Q14 9 0 16 Q-14 9 -13 -10 Q-7 -10 0 -15Z");
     pen.line("#ffffff", 3.4, "M-6 0 L-1 5 L6 -5");
+  },
+  friends(pen) {
+    pen.shape("#6fb7e8", "M0 12 Q0 -1 8 -1 Q16 -1 16 12Z");
+    pen.oval("#c98f62", 8, -8, 5.5);
+    pen.shape("#e8806f", "M-15 14 Q-15 1 -6 1 Q3 1 3 14Z");
+    pen.oval("#f5cfa6", -6, -6, 6);
   },
   keys(pen) {
     pen.line("#ffd75e", 4.5, "M-2 2 L13 -13 M7 -7 l5 5 M-7 1 a6 6 0 1 0 0.100 0");

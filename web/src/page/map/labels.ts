@@ -2,7 +2,7 @@
 
 import type { Tile } from "../../client/index.ts";
 
-type Kind = "name" | "name own" | "name danger" | "speech" | "hint" | "health";
+type Kind = "name" | "name own" | "name handle" | "name danger" | "speech" | "hint" | "health";
 
 interface Label {
   element: HTMLElement;

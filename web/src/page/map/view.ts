@@ -1,14 +1,15 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
 import { AREA_TILES, creatureHealth, CREATURES, distance, isFree, partySize, RECIPES } from "../../client/index.ts";
-import type { Outcome, Tile } from "../../client/index.ts";
+import type { Outcome, Person, Thing, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
+import type { Deed } from "../deeds.ts";
 import type { Game } from "../game.ts";
 import { SPEECH_TICKS } from "../hearing.ts";
 import { isClosedAlready } from "../orders.ts";
 import { nextStep } from "../quests.ts";
-import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
+import { deedInWords, isDangerous, thingInWords } from "../words.ts";
 import { isMishap } from "../errands.ts";
 import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
@@ -84,6 +85,7 @@ export class MapView {
     game.on("change", () => (this.#covers = null));
     game.on("tick", () => this.#handleTick());
     game.on("outcome", (outcome) => this.#handleOutcome(outcome));
+    game.deeds.on("fate", (deed) => this.#handleFate(deed));
     this.#handleTick();
   }
 
@@ -117,8 +119,6 @@ export class MapView {
     if (["gathered", "fought", "built"].includes(outcome.type)) own.shake(target?.at);
     if (outcome.type === "gathered") float(`+${outcome.amount}`, "good", outcome.good);
     else if (outcome.type === "crafted") float(`+${outcome.times}`, "good", RECIPES[outcome.recipe].makes);
-    else if (outcome.type === "failed" && !isMishap(outcome) && !isClosedAlready(outcome))
-      float(outcomeInWords(outcome), "bad");
     else if (outcome.type === "fought") {
       if (target) float(outcome.dealt ? `−${outcome.dealt}` : "Too few fighters", "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
@@ -127,6 +127,13 @@ export class MapView {
     const harm = "harm" in outcome ? outcome.harm : null;
     if (harm?.remedy) float("Saved by", "bad", harm.remedy);
     else if (harm?.taken) float(`−${harm.taken}`, "bad", "heart");
+  }
+
+  /** By the deed and not by the tick's outcomes, since what a failure means depends on its verb. */
+  #handleFate(deed: Deed): void {
+    const [own, outcome] = [this.#own, deed.fate!.outcome];
+    if (!own || document.hidden || outcome?.type !== "failed" || isMishap(outcome) || isClosedAlready(outcome)) return;
+    this.#labels.float(deedInWords(deed), "bad", this.#above(own, 26));
   }
 
   #handleClick(point: Tile): void {
@@ -280,7 +287,10 @@ export class MapView {
         break;
     }
     for (const figure of people.slice(0, NAMES_MAX)) {
-      labels.put("name", figure.thing.id, thingInWords(figure.thing, now), this.#above(figure));
+      const person = figure.thing as Thing & Person;
+      const { id, name, handle } = person;
+      if (handle) labels.put("name handle", id, `@${handle}`, this.#above(figure));
+      else labels.put("name", id, this.game.hearing.needsNumber(person) ? `${name} #${id}` : name, this.#above(figure));
     }
     for (const figure of this.#inView) {
       const { thing } = figure;

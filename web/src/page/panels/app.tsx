@@ -12,11 +12,14 @@ import { Offers } from "./barter.tsx";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Folded } from "./folded.tsx";
+import { Friends } from "./friends.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
 import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
 import { Keys, SignIn } from "./keys.tsx";
+import { Correspondence, unreadCount } from "./letters.tsx";
 import { Market } from "./market.tsx";
 import { Minimap } from "./minimap.tsx";
+import { Handle } from "./names.tsx";
 import { Icon, type Props } from "./parts.tsx";
 import { Person } from "./person.tsx";
 import { Skills } from "./skills.tsx";
@@ -35,11 +38,23 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   proofs: { label: "Proofs", Body: Explorer, isPublic: true },
   person: { label: "Citizen", Body: Person },
   folded: { label: "Folded lines", Body: Folded },
+  friends: { label: "Friends", Body: Friends },
+  letters: { label: "Letters", Body: Correspondence },
   keys: { label: "Keys", Body: Keys },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };
-const DOCK = ["bag", "craft", "skills", "market", "bank", "build", "travel", "proofs", "keys"] satisfies (Panel &
-  IconName)[];
+const DOCK = [
+  "bag",
+  "craft",
+  "skills",
+  "market",
+  "bank",
+  "build",
+  "travel",
+  "friends",
+  "proofs",
+  "keys",
+] satisfies (Panel & IconName)[];
 
 export function App({ game }: Props) {
   const [, redraw] = useReducer<number, undefined>((count) => count + 1, 0);
@@ -115,10 +130,10 @@ function Absent({ game }: Props) {
 }
 
 function Dock({ game }: Props) {
-  const lit = nextStep(game)?.panel;
+  const [lit, unread] = [nextStep(game)?.panel, unreadCount(game)];
   return (
     <nav class="dock">
-      {DOCK.map((name) => (
+      {DOCK.filter((name) => name !== "friends" || game.society.isOpen).map((name) => (
         <button
           class={name === lit && name !== game.panel ? "lit" : ""}
           aria-pressed={name === game.panel}
@@ -126,6 +141,11 @@ function Dock({ game }: Props) {
         >
           <Icon name={name} />
           {PANELS[name].label}
+          {name === "friends" && unread > 0 && (
+            <span class="unread" aria-hidden title="Unread letters">
+              {unread}
+            </span>
+          )}
         </button>
       ))}
     </nav>
@@ -151,6 +171,11 @@ function Welcome({ game }: Props) {
         {witnesses.length} witnesses each work out every moment of it. A moment counts once {quorum} of them have signed
         it, and your browser checks that.
       </p>
+      {game.invitation.host && (
+        <p>
+          You are invited to start beside <Handle handle={game.invitation.host.handle} />
+        </p>
+      )}
       <form class="row" onSubmit={enter}>
         <input
           aria-label="Your name"

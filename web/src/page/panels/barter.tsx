@@ -6,6 +6,7 @@ import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
 import "../style/barter.css";
 import { duration, figure, lotsInWords, nameOf } from "../words.ts";
 import { draftOf, NumberInput, Refusal, wholeNumberIn } from "./fields.tsx";
+import { Who } from "./names.tsx";
 import { ActButton, Amount, Bound, type Props } from "./parts.tsx";
 
 const OFFERS_SHOWN = 2;
@@ -49,7 +50,7 @@ export function Offers({ game }: Props) {
       {makers.slice(0, OFFERS_SHOWN).map((maker) => (
         <aside class="card offered" key={maker.id}>
           <span>
-            <bdi>{maker.name}</bdi> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
+            <Who who={maker} /> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
           </span>
           <button class="button" onClick={() => game.showPerson(maker)}>
             See offer

@@ -4,6 +4,7 @@ import type { Line } from "../floods.ts";
 import { nextStep } from "../quests.ts";
 import { plainText } from "../words.ts";
 import { FoldedCount } from "./folded.tsx";
+import { Who } from "./names.tsx";
 import type { Props } from "./parts.tsx";
 
 export function Chat({ game }: Props) {
@@ -75,9 +76,11 @@ function Log({ game }: Props) {
         {lines.map((line) => (
           <li key={line} class={line.id === game.saved.citizen ? "own" : ""}>
             <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
-              <bdi>{line.name}</bdi>
+              <Who who={line} />
             </button>
-            {hearing.sharedNames.has(line.name) && <small title="Another citizen has this name too">#{line.id}</small>}{" "}
+            {hearing.needsNumber(line) && (
+              <small title="Anybody can take any name, but not this number">#{line.id}</small>
+            )}{" "}
             <bdi>{line.text}</bdi>
           </li>
         ))}

@@ -8,8 +8,9 @@ import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "..
 import { bodyOf } from "../deeds.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
-import { deedInWords, fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
+import { deedInWords, fateInWords, figure, resultInWords, short, thingInWords, verbInWords } from "../words.ts";
 import { wholeNumberIn } from "./fields.tsx";
+import { Handle } from "./names.tsx";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Seals } from "./witnesses.tsx";
 import "../style/explorer.css";
@@ -29,7 +30,7 @@ type ViewProps = Props & { link: Link };
 
 const go = (hash: string) => void (location.hash = hash);
 const timeOf = (game: Game, tick: number) => new Date(game.record.founded_at_ms + tick * game.record.tick_ms);
-const didInWords = ({ outcome }: Applied) => (outcome ? outcomeInWords(outcome) : UNREADABLE);
+const didInWords = ({ verb, outcome }: Applied) => (outcome ? resultInWords(verb, outcome) : UNREADABLE);
 const askedInWords = ({ verb }: { verb?: Verb | null }) =>
   !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
 
@@ -270,7 +271,7 @@ function FateView({ game, link: { subject } }: ViewProps) {
   const fate = found.value;
   const { citizen, verb } = bodyOf(fate.signed);
   return (
-    <Result game={game} title={`${fateInWords(fate)}, in tick ${figure(fate.tick)}`} proved={found}>
+    <Result game={game} title={`${fateInWords(fate, verbIn(verb))}, in tick ${figure(fate.tick)}`} proved={found}>
       <Facts
         facts={{
           For: <a href={`#citizen/${citizen}`}>{nameOf(game, citizen, fate.tick)}</a>,
@@ -303,6 +304,11 @@ function EntityView({ game, link: { subject } }: ViewProps) {
     <Result game={game} title={`${id}: ${titleOf(found, id)}`} proved={found}>
       {record?.type === "citizen" && (
         <>
+          {record.handle && (
+            <p>
+              <Handle handle={record.handle} />
+            </p>
+          )}
           <p>{GOODS.map((good) => (record.bag[good] ? <Amount good={good} amount={record.bag[good]} /> : null))}</p>
           <History game={game} id={id} citizen={record} />
         </>
@@ -315,6 +321,7 @@ function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: 
   if (!record) return "vacant";
   if (record.type === "citizen") return record.name;
   if (record.type === "book") return `the order book for ${record.good}`;
+  if (record.type === "handles") return "a part of the directory of handles";
   if (record.type === "pool") return `orders to ${record.side} ${record.good} at ${record.price}`;
   return record.type === "spare" ? "a spare id of the market" : thingInWords({ id, ...record }, certified.tick);
 }

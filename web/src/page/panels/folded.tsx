@@ -2,13 +2,13 @@
 
 import { useState } from "preact/hooks";
 import type { Game } from "../game.ts";
-import { figure } from "../words.ts";
+import { figure, some } from "../words.ts";
+import { Who } from "./names.tsx";
 import type { Props } from "./parts.tsx";
 
 const SPEAKERS_SHOWN = 50;
 
 const reportOf = ({ hearing }: Game) => hearing.floods.report.filter(({ last }) => !hearing.isMuted(last.id));
-const some = (count: number, thing: string) => `${figure(count)} ${thing}${count === 1 ? "" : "s"}`;
 
 export function FoldedCount({ game }: Props) {
   const report = reportOf(game);
@@ -43,7 +43,7 @@ export function Folded({ game }: Props) {
           <li key={last.id}>
             <div>
               <button class="link" onClick={() => game.showPerson(last)}>
-                <bdi>{last.name}</bdi>
+                <Who who={last} />
               </button>{" "}
               <small>
                 citizen {last.id} · {some(count, "line")}

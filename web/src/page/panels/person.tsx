@@ -6,7 +6,9 @@ import { NO_GEAR } from "../map/figure.ts";
 import { watchLink } from "../spectating.ts";
 import { Barter } from "./barter.tsx";
 import { Portrait } from "./hud.tsx";
+import { Handle } from "./names.tsx";
 import { Icon, type Props } from "./parts.tsx";
+import { Acquaintance, Listing } from "./relations.tsx";
 
 export function Person({ game }: Props) {
   const { id, name } = game.person!;
@@ -14,6 +16,7 @@ export function Person({ game }: Props) {
   const at = seen && game.land.position(seen, game.now);
   const tiles = at && own && distance(at, game.land.position(own, game.now));
   const look = seen?.type === "citizen" ? seen.look : NO_GEAR;
+  const handle = (seen?.type === "citizen" && seen.handle) || game.person!.handle;
   const isMuted = game.saved.muted.includes(id);
   const isUnfolded = Boolean(game.saved.unfolded?.includes(id));
   return (
@@ -21,7 +24,7 @@ export function Person({ game }: Props) {
       <div class="person">
         <Portrait id={id} look={look} />
         <div>
-          <bdi class="who">{name}</bdi>
+          <bdi class="who">{name}</bdi> {handle && <Handle handle={handle} />}
           <br />
           <small>
             Citizen {id} · {tiles === undefined ? "out of sight" : tiles > 1 ? `${tiles} tiles away` : "beside you"}
@@ -41,6 +44,7 @@ export function Person({ game }: Props) {
           )}
         </div>
       )}
+      {handle && <Acquaintance game={game} id={id} />}
       <Barter game={game} id={id} />
       <div class="row">
         <button class="button plain" disabled={!at} onClick={() => game.errands.walkTo(at!)}>
@@ -61,6 +65,7 @@ export function Person({ game }: Props) {
         fold their lines in a flood
       </label>
       {isMuted && <p class="quiet">This browser hides what they say and offer. They are not told.</p>}
+      <Listing game={game} id={id} hasHandle={Boolean(handle)} />
     </>
   );
 }
