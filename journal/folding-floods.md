@@ -34,6 +34,8 @@ In Chromium, the first script left all 12 lines of a conversation and none of it
 
 A line's fate was at first final after 10 ticks. The browser test lost a line that was said just before the flood: it counted as part of the din, and was judged before the flooders had gone over their pace. Lines are now judged anew for 20 ticks.
 
+Lines of citizens who had since been muted also still counted as a din. After a reload, the spam that came before the mute lists did folded the next real line.
+
 ## What it does not stop
 
 - A script that stays under 2 lines a second in all, with new texts from several citizens, is shown.

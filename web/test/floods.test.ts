@@ -19,7 +19,10 @@ const crowd =
 const talk: Script = (tick) => (tick % 10 ? [] : [[tick % 20 ? ME : FRIEND, `As I said in tick ${tick}`]]);
 
 function run(scripts: Script[], trusted = [ME], ticks = 300) {
-  const floods = new Floods((id) => trusted.includes(id));
+  const floods = new Floods(
+    (id) => trusted.includes(id),
+    () => false,
+  );
   const [said, seen] = [[] as Line[], new Set<Line>()];
   for (let at = 0; at < ticks; at++) {
     const lines = scripts.flatMap((script) => script(at)).map(([id, text]) => ({ id, at, name: "Ada", text }));
@@ -71,6 +74,22 @@ test.each([42, 49, 51])(
 
 test("the end of a din stays folded", () => {
   expect(run([(tick) => (tick < 80 ? crowd(30, 6)(tick) : [])]).spamKept).toBe(0);
+});
+
+test("those who have been muted since they spoke fold nobody", () => {
+  let isListKnown = false;
+  const floods = new Floods(
+    () => false,
+    (id) => isListKnown && id >= SPAMMERS,
+  );
+  floods.hear(
+    50,
+    crowd(30, 1)(50).map(([id, text]) => ({ id, at: 50, name: "Ada", text })),
+  );
+  isListKnown = true;
+  const line = { id: FRIEND, at: 51, name: "Ada", text: "Quiet at last" };
+  floods.hear(51, [line]);
+  expect(floods.shown).toContain(line);
 });
 
 test("copying a line does not fold the original", () => {

@@ -182,7 +182,7 @@ test("a passkey brings back the handle, the friends and the letters, and forgett
   expect(await stored()).not.toContain("After the passkey");
 });
 
-test("a letter keeps its text and caret through ticks, other panels and a refusal", async () => {
+test("a letter keeps its text and caret through ticks and other panels, and is not sent if too long", async () => {
   const [ada] = [await enterAs("typist"), await botAs("reader")];
   await (await find(ada, "reader")).getByRole("button", { name: "@reader" }).click();
   await ada.press("Write");

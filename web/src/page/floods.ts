@@ -65,8 +65,11 @@ export class Floods {
   readonly #copies = new Map<string, { count: number; at: number }>();
   readonly #folded = new WeakSet<Line>();
 
-  /** No line of a trusted citizen is folded. */
-  constructor(readonly isTrusted: (citizen: number) => boolean) {}
+  /** No line of a trusted citizen is folded. What a citizen said before it was muted makes no din. */
+  constructor(
+    readonly isTrusted: (citizen: number) => boolean,
+    readonly isMuted: (citizen: number) => boolean,
+  ) {}
 
   /** Takes each tick, with the lines that are new in it. */
   hear(now: number, lines: Line[]): void {
@@ -132,7 +135,7 @@ export class Floods {
 
   /** Those who were heard outside a din stay, unless they are a din by themselves. */
   #findDin(): Line[] {
-    const others = this.#recent.filter(({ id }) => !this.isTrusted(id));
+    const others = this.#recent.filter(({ id }) => !this.isTrusted(id) && !this.isMuted(id));
     const ofAll = ticksOfDin(others);
     const outside = others.filter((line) => !ofAll.has(line.at) && !this.#folded.has(line));
     const heard = new Set([...this.#settled, ...outside].map(({ id }) => id));

@@ -13,7 +13,10 @@ export interface Named {
 }
 
 export class Hearing {
-  readonly floods = new Floods((citizen) => this.isTrusted(citizen));
+  readonly floods = new Floods(
+    (citizen) => this.isTrusted(citizen),
+    (citizen) => this.isMuted(citizen),
+  );
   /** The names in the chat that more than one citizen has, in the chat or in sight. */
   #sharedNames = new Set<string>();
 

@@ -105,7 +105,7 @@ export function Correspondence({ game }: Props) {
       <GuestNote game={game} />
       <Composer game={game} bytesMax={to?.letterBytesMax} />
       {trouble && <Waiting trouble={trouble} />}
-      <p class="quiet">Only they can read a letter. Everybody can see that you wrote, when, and how much.</p>
+      <p class="quiet">Only its recipient can read a letter. Everybody can see that you wrote, when, and how much.</p>
     </>
   );
 }

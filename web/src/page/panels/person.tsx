@@ -28,6 +28,7 @@ export function Person({ game }: Props) {
           <br />
           <small>
             Citizen {id} · {tiles === undefined ? "out of sight" : tiles > 1 ? `${tiles} tiles away` : "beside you"}
+            {seen && !handle && game.society.isOpen && " · has no handle"}
           </small>
         </div>
       </div>
