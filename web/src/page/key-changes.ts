@@ -23,6 +23,11 @@ export class KeyChanges {
     return this.keyring.of(this.game.key!.citizen);
   }
 
+  /** Of all keys that may open a letter, also those that were revoked since it was written. */
+  get secrets(): Hex[] {
+    return this.#held.filter(({ isLent }) => !isLent).map(({ secret }) => secret);
+  }
+
   /** Whether a replacement of the key in use, by any tab or an earlier page, may still apply. */
   get isReplacingKey(): boolean {
     if (this.#announcing.has("replace_key")) return true;
@@ -75,7 +80,8 @@ export class KeyChanges {
 
   get isLendingKey(): boolean {
     return (
-      this.#announcing.has("add_key") || this.game.deeds.own.some(({ verb, fate }) => verb.type === "add_key" && !fate)
+      this.#announcing.has("add_key") ||
+      this.game.deeds.own.some(({ verb, fate }) => verb.type === "add_key" && !verb.owner && !fate)
     );
   }
 
@@ -94,6 +100,7 @@ export class KeyChanges {
   /** Whether the player would still have the citizen if this browser forgot all its keys of it. */
   get mayForget(): boolean {
     if (this.isReplacingKey) return false;
+    if (this.game.passkeys.isCovered) return true;
     const [{ me }, keys] = [this.game, this.#held];
     // Without a record, any of them may be the owner's.
     const needed = me ? [bestKey(me, [this.game.key!, ...keys]) ?? []].flat() : keys.filter(({ isLent }) => !isLent);

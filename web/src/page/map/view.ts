@@ -1,13 +1,15 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
 import { AREA_TILES, creatureHealth, CREATURES, distance, isFree, partySize, RECIPES } from "../../client/index.ts";
-import type { Outcome, Tile } from "../../client/index.ts";
+import type { Outcome, Person, Thing, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
-import { SPEECH_TICKS, type Game } from "../game.ts";
+import type { Deed } from "../deeds.ts";
+import type { Game } from "../game.ts";
+import { SPEECH_TICKS } from "../hearing.ts";
 import { isClosedAlready } from "../orders.ts";
 import { nextStep } from "../quests.ts";
-import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
+import { deedInWords, isDangerous, thingInWords } from "../words.ts";
 import { isMishap } from "../errands.ts";
 import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
@@ -15,6 +17,7 @@ import { findCovers, firstClear, isAtArrow } from "./clearing.ts";
 import { Clock } from "./clock.ts";
 import { Figure } from "./figure.ts";
 import { Frames } from "./frames.ts";
+import { Ghost } from "./ghost.ts";
 import { listenToKeys } from "./keyboard.ts";
 import { Labels } from "./labels.ts";
 import { listenToPointers } from "./pointers.ts";
@@ -38,6 +41,7 @@ export class MapView {
   readonly #camera = new Camera();
   readonly #screen = new Screen();
   readonly #labels = new Labels();
+  readonly #ghost = new Ghost();
   readonly #figures = new Map<number, Figure>();
   readonly #chunks: Chunks;
   readonly #clock: Clock;
@@ -77,10 +81,11 @@ export class MapView {
       click: (point) => this.#handleClick(point),
       zoom: (factor) => this.#camera.zoomBy(factor),
     });
-    listenToKeys((way) => game.errands.steer(way));
+    listenToKeys((way) => game.steering.steer(way));
     game.on("change", () => (this.#covers = null));
     game.on("tick", () => this.#handleTick());
     game.on("outcome", (outcome) => this.#handleOutcome(outcome));
+    game.deeds.on("fate", (deed) => this.#handleFate(deed));
     this.#handleTick();
   }
 
@@ -114,8 +119,6 @@ export class MapView {
     if (["gathered", "fought", "built"].includes(outcome.type)) own.shake(target?.at);
     if (outcome.type === "gathered") float(`+${outcome.amount}`, "good", outcome.good);
     else if (outcome.type === "crafted") float(`+${outcome.times}`, "good", RECIPES[outcome.recipe].makes);
-    else if (outcome.type === "failed" && !isMishap(outcome) && !isClosedAlready(outcome))
-      float(outcomeInWords(outcome), "bad");
     else if (outcome.type === "fought") {
       if (target) float(outcome.dealt ? `−${outcome.dealt}` : "Too few fighters", "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
@@ -124,6 +127,13 @@ export class MapView {
     const harm = "harm" in outcome ? outcome.harm : null;
     if (harm?.remedy) float("Saved by", "bad", harm.remedy);
     else if (harm?.taken) float(`−${harm.taken}`, "bad", "heart");
+  }
+
+  /** By the deed and not by the tick's outcomes, since what a failure means depends on its verb. */
+  #handleFate(deed: Deed): void {
+    const [own, outcome] = [this.#own, deed.fate!.outcome];
+    if (!own || document.hidden || outcome?.type !== "failed" || isMishap(outcome) || isClosedAlready(outcome)) return;
+    this.#labels.float(deedInWords(deed), "bad", this.#above(own, 26));
   }
 
   #handleClick(point: Tile): void {
@@ -223,7 +233,11 @@ export class MapView {
       stamps.push({ sprite: this.#sprites.get(`mark ${name}`, () => MARKS[name]), x, y, depth });
     const errand = this.game.errands.current;
     if (own) mark("own", own.at, -10);
-    if (errand && own) {
+    const ghost = own && this.#ghost.stamp(this.game.steering.ghostAt(nowMs), own, this.#sprites, nowMs);
+    if (ghost) {
+      stamps.push(ghost);
+      mark("pending", ghost, ghost.depth - 1);
+    } else if (errand && own) {
       mark(
         errand.isCertified ? "certified" : "pending",
         this.#figures.get(errand.target ?? -1)?.at ?? errand.goal,
@@ -268,12 +282,15 @@ export class MapView {
     for (const figure of own ? [own, ...people] : people) {
       const { thing } = figure;
       if (thing.type !== "citizen" || !thing.speech || now - thing.speech.at > SPEECH_TICKS) continue;
-      if (this.game.saved.muted.includes(thing.id)) continue;
+      if (this.game.hearing.hides(thing.id)) continue;
       if (labels.put("speech", thing.id, thing.speech.text, this.#above(figure, 24)) && ++speeches >= SPEECHES_MAX)
         break;
     }
     for (const figure of people.slice(0, NAMES_MAX)) {
-      labels.put("name", figure.thing.id, thingInWords(figure.thing, now), this.#above(figure));
+      const person = figure.thing as Thing & Person;
+      const { id, name, handle } = person;
+      if (handle) labels.put("name handle", id, `@${handle}`, this.#above(figure));
+      else labels.put("name", id, this.game.hearing.needsNumber(person) ? `${name} #${id}` : name, this.#above(figure));
     }
     for (const figure of this.#inView) {
       const { thing } = figure;

@@ -6,6 +6,7 @@ import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
 import "../style/barter.css";
 import { duration, figure, lotsInWords, nameOf } from "../words.ts";
 import { draftOf, NumberInput, Refusal, wholeNumberIn } from "./fields.tsx";
+import { Who } from "./names.tsx";
 import { ActButton, Amount, Bound, type Props } from "./parts.tsx";
 
 const OFFERS_SHOWN = 2;
@@ -42,14 +43,14 @@ export function Offers({ game }: Props) {
     if (thing.type !== "citizen" || !isOpenTo(thing.offer, game.saved.citizen!, game.now)) continue;
     if (wasUncovered(game, thing.id, thing.offer!)) continue;
     const isShown = game.panel === "person" && game.person?.id === thing.id;
-    if (!isShown && !game.saved.muted.includes(thing.id)) makers.push(thing);
+    if (!isShown && !game.hearing.isMuted(thing.id) && !game.hearing.floods.isFlooding(thing.id)) makers.push(thing);
   }
   return (
     <>
       {makers.slice(0, OFFERS_SHOWN).map((maker) => (
         <aside class="card offered" key={maker.id}>
           <span>
-            <bdi>{maker.name}</bdi> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
+            <Who who={maker} /> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
           </span>
           <button class="button" onClick={() => game.showPerson(maker)}>
             See offer

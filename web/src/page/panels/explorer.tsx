@@ -8,8 +8,9 @@ import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "..
 import { bodyOf } from "../deeds.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
-import { deedInWords, fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
+import { deedInWords, fateInWords, figure, resultInWords, short, thingInWords, verbInWords } from "../words.ts";
 import { wholeNumberIn } from "./fields.tsx";
+import { Handle } from "./names.tsx";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Seals } from "./witnesses.tsx";
 import "../style/explorer.css";
@@ -20,6 +21,7 @@ const HINTS: Record<Link["kind"], string> = {
   citizen: "An id, or a name in sight",
   entity: "Its id",
 };
+const NAMESAKES_SHOWN = 50;
 const ACTION_ID = /^[0-9a-f]{64}$/;
 const SIGNED_ACTION = /^([0-9a-f]{2}){100,}$/;
 const UNREADABLE = "Something that this page is too old to read";
@@ -28,7 +30,7 @@ type ViewProps = Props & { link: Link };
 
 const go = (hash: string) => void (location.hash = hash);
 const timeOf = (game: Game, tick: number) => new Date(game.record.founded_at_ms + tick * game.record.tick_ms);
-const didInWords = ({ outcome }: Applied) => (outcome ? outcomeInWords(outcome) : UNREADABLE);
+const didInWords = ({ verb, outcome }: Applied) => (outcome ? resultInWords(verb, outcome) : UNREADABLE);
 const askedInWords = ({ verb }: { verb?: Verb | null }) =>
   !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
 
@@ -40,8 +42,12 @@ function nameOf(game: Game, id: number, tick: number): string {
   return thing?.type === "citizen" && isSameHolder ? `${thing.name} (${id})` : `Citizen ${id}`;
 }
 
-/** What to put in a link, or why there is nothing to look up. */
-function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: string } | { trouble: string } {
+/** What to put in a link, or why there is nothing to look up. A name is not unique, so it gives ids to choose from. */
+function subjectOf(
+  game: Game,
+  kind: Link["kind"],
+  text: string,
+): { subject: string } | { trouble: string } | { namesakes: number[] } {
   if (kind === "action") {
     const subject = text.toLowerCase();
     const isAction = ACTION_ID.test(subject) || SIGNED_ACTION.test(subject);
@@ -53,13 +59,25 @@ function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: str
     return isNoId ? { trouble: `There is no such id. The last is ${figure(LAST_ID)}.` } : { subject: `${number}` };
   }
   if (kind === "tick") return { trouble: "A tick is a whole number." };
-  const named = [...game.things.values()].find((thing) => thing.type === "citizen" && thing.name === text);
-  return named ? { subject: `${named.id}` } : { trouble: "Nobody in sight has that name." };
+  const named = [...game.things.values()].filter((thing) => thing.type === "citizen" && thing.name === text);
+  return named.length ? { namesakes: named.map(({ id }) => id) } : { trouble: "Nobody in sight has that name." };
 }
+
+const Namesakes = ({ ids, choose }: { ids: number[]; choose(id: number): void }) => (
+  <div class="entries" role="group" aria-label="Citizens of that name">
+    <p class="quiet">
+      {ids.length === 1 ? "One citizen in sight has" : `${figure(ids.length)} citizens in sight have`} that name.
+      Anybody can take any name, so check the number.
+    </p>
+    {ids.slice(0, NAMESAKES_SHOWN).map((id) => (
+      <button onClick={() => choose(id)}>Citizen {id}</button>
+    ))}
+  </div>
+);
 
 export function Explorer({ game }: Props) {
   const link = currentLink();
-  const [draft, setDraft] = useState<{ kind: Link["kind"]; text: string; trouble?: string }>({
+  const [draft, setDraft] = useState<{ kind: Link["kind"]; text: string; trouble?: string; namesakes?: number[] }>({
     kind: "tick",
     text: "",
   });
@@ -67,7 +85,7 @@ export function Explorer({ game }: Props) {
   const find = (event: Event) => {
     event.preventDefault();
     const found = draft.text.trim() || !link ? subjectOf(game, draft.kind, draft.text.trim()) : null;
-    setDraft({ ...draft, trouble: undefined, ...found });
+    setDraft({ kind: draft.kind, text: draft.text, ...found });
     if (found && "subject" in found) go(`${draft.kind}/${found.subject}`);
     setRound(round + 1);
   };
@@ -93,7 +111,12 @@ export function Explorer({ game }: Props) {
         <button class="button">Find</button>
       </form>
       {draft.trouble && <p class="error">{draft.trouble}</p>}
-      {link ? (
+      {draft.namesakes ? (
+        <Namesakes
+          ids={draft.namesakes}
+          choose={(id) => (setDraft({ ...draft, namesakes: undefined }), go(`citizen/${id}`))}
+        />
+      ) : link ? (
         <>
           <button class="link" onClick={() => go("")}>
             ← Back to the newest
@@ -111,6 +134,7 @@ function View({ game, link }: ViewProps) {
   const { kind, subject } = link;
   const checked = subjectOf(game, kind, subject);
   if ("trouble" in checked) return <p class="error">{checked.trouble}</p>;
+  if ("namesakes" in checked) return <Namesakes ids={checked.namesakes} choose={(id) => go(`citizen/${id}`)} />;
   const Body =
     kind === "action"
       ? ACTION_ID.test(checked.subject)
@@ -247,7 +271,7 @@ function FateView({ game, link: { subject } }: ViewProps) {
   const fate = found.value;
   const { citizen, verb } = bodyOf(fate.signed);
   return (
-    <Result game={game} title={`${fateInWords(fate)}, in tick ${figure(fate.tick)}`} proved={found}>
+    <Result game={game} title={`${fateInWords(fate, verbIn(verb))}, in tick ${figure(fate.tick)}`} proved={found}>
       <Facts
         facts={{
           For: <a href={`#citizen/${citizen}`}>{nameOf(game, citizen, fate.tick)}</a>,
@@ -280,6 +304,11 @@ function EntityView({ game, link: { subject } }: ViewProps) {
     <Result game={game} title={`${id}: ${titleOf(found, id)}`} proved={found}>
       {record?.type === "citizen" && (
         <>
+          {record.handle && (
+            <p>
+              <Handle handle={record.handle} />
+            </p>
+          )}
           <p>{GOODS.map((good) => (record.bag[good] ? <Amount good={good} amount={record.bag[good]} /> : null))}</p>
           <History game={game} id={id} citizen={record} />
         </>
