@@ -2,7 +2,7 @@
 
 import type { BrowserContextOptions } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
-import { areaOf, distance, Key, type Client } from "../src/client/index.ts";
+import { distance, Key, type Client } from "../src/client/index.ts";
 import { attachAuthenticator, named } from "./authenticator.ts";
 import { DESKTOP, PHONE, type Player } from "./player.ts";
 import { button, forget } from "./secrets.ts";
@@ -91,7 +91,7 @@ test.each(Object.entries({ desktop: DESKTOP, phone: PHONE }))(
     await ada.sees("Subscribe to their list");
     await ada.shoot(`${screen}-person`);
     await ada.press("Go to");
-    await expect.poll(async () => areaOf(await placeOf(ada))).toEqual({ x: 0, y: 0 });
+    await expect.poll(async () => distance(await placeOf(ada), await placeOf(bram))).toBeLessThanOrEqual(2);
   },
 );
 
