@@ -163,8 +163,8 @@ mod tests {
 
     #[test]
     fn the_common_verbs_are_read_as_borsh_does() {
-        let bytes =
-            (0..=255).flat_map(|tag| (0..7).map(move |end| [tag, 1, 2, 3, 4, 5][..end].to_vec()));
+        let bytes = (0..=255)
+            .flat_map(|tag| (0..7).map(move |end| [tag, 1, 2, 3, 4, 5].split_at(end).0.to_vec()));
         let read = bytes.filter_map(|bytes| Some((Fields(&bytes).common_verb()?, decode(&bytes))));
         assert_eq!(
             read.inspect(|(ours, theirs)| assert_eq!(Some(ours), theirs.as_ref())).count(),
