@@ -12,7 +12,19 @@ const SCREENS = {
   phone: { viewport: { width: 375, height: 553 }, isMobile: true, hasTouch: true, reducedMotion: "reduce" },
   laptop: { viewport: { width: 1366, height: 657 }, reducedMotion: "reduce" },
 } as const;
-const PANELS = ["Bag", "Craft", "Skills", "Market", "Bank", "Build", "Travel", "Proofs", "Keys", "Witnesses"];
+const PANELS = [
+  "Bag",
+  "Craft",
+  "Skills",
+  "Market",
+  "Bank",
+  "Build",
+  "Travel",
+  "Friends",
+  "Proofs",
+  "Keys",
+  "Witnesses",
+];
 
 const stage = new Stage();
 
@@ -52,7 +64,7 @@ const FULL = `
 const faultsIn = (part: Locator): Promise<string[]> =>
   part.evaluate((root) => {
     const faults: string[] = [];
-    for (const it of [root, ...root.querySelectorAll<HTMLElement>(".body, button, li")])
+    for (const it of [root, ...root.querySelectorAll<HTMLElement>(".body, button, li, .quoted li > div")])
       if (it.scrollWidth > it.clientWidth + 1) faults.push(`too wide: ${it.className} ${it.textContent!.slice(0, 30)}`);
     for (const control of root.querySelectorAll<HTMLElement>("button, input, select, a, summary")) {
       if (!control.checkVisibility()) continue;
@@ -159,6 +171,33 @@ describe.each(Object.entries(SCREENS))("on a %s", (screen, device) => {
     await other.act({ type: "offer", to: twin.citizen, terms: { gives: [], wants } }).finally(() => other.close());
     await ada.press("See offer");
     await check("Citizen");
+  });
+
+  test("the screens for friends have room for the widest handles and letters", async () => {
+    const [own, other] = ["m", "w"].map((letter) => `${letter.repeat(19)}${screen[0]}`) as [string, string];
+    const [ada, bot] = [await stage.enter("Ada", stage.url, device), await stage.world.join("W".repeat(24))];
+    await bot.act({ type: "claim_handle", handle: other }).finally(() => bot.close());
+    async function check(name: string, shown: string): Promise<void> {
+      const panel = ada.page.locator(".panel");
+      await panel.getByText(shown).first().waitFor();
+      await ada.shoot(`${screen}-wide-${name}`);
+      expect.soft(await faultsIn(panel), name).toEqual([]);
+    }
+    await ada.press("Friends");
+    await ada.page.getByLabel("Your handle").fill(own);
+    await ada.press("Check");
+    await check("claim", "for good");
+    await ada.press(`Be @${own} for good`);
+    await ada.sees("You are @");
+    await ada.page.getByLabel("Handle to find").fill(other);
+    await ada.press("Find");
+    await check("found", "Add friend");
+    await ada.press(`@${other}`);
+    await check("person", "Subscribe to their list");
+    await ada.press("Write");
+    await ada.page.getByLabel("Your letter").fill("W".repeat(182));
+    await ada.press("Send");
+    await check("letters", "just now");
   });
 
   test("nothing covers the citizen, the arrow or the purse at the fourth quest", async () => {
