@@ -1,7 +1,7 @@
 # A full world: what a client concludes, and who gets the shares
 
 **Decision.** Once a second door has delivered and refused, a client holds the world to be full, through moves and stalls. It then resends nothing, and late actions no longer make a door shut.
-A door serves an action last if a later one of its key is already in. A gateway is crowded by what its lane carries, and not by what it once demanded.
+A door serves an action last if a later one of its key is already in.
 **Reason.** At full size an overload cost six moves for each player, and much of what was certified was old. **Cost.** After an overload, refused actions wait up to 10 s for their next try.
 **Still missed.** An overload still costs about one move for each player, and over two if the cap is a fifth of the load. No format changed.
 
@@ -76,4 +76,22 @@ That also holds for clients of 6df7ebea.
 `box-overload-link` had fallen from 2,500 to about 2,000. Taking the brake's three suspects out did not bring it back: 2,123 with all, 2,351 without the round's fixed part, 2,003 with trailing streams counted once, 2,161 without the limits for cores and delay, and 1,974 without any. Each is one run.
 
 Every run had about 320 moves for `Crowded`, with players spread evenly and before any refusal. In a traced run one gateway went from 213 players to 78, and four others to about 270. The cap follows the third fullest link.
-We infer that its door had been full for a moment. A lane then demands several times its load, which fades over more ticks than the gateway's patience. Now only what the lane has lately carried counts, unless its door is still full.
+We infer that its door had been full for a moment. A lane then demands several times its load, which fades over more ticks than the gateway's patience. 
+**Counting only what the lane has lately carried (64885ed6) was reverted.** Over 200 of those moves remained, so that is at most a part of the cause. And it left 147 players at a witness where `a_crowded_witness_sheds_players…` allows 140.
+
+## Results
+
+At 3e2db94f, which still has that rule, on a quiet AMD EPYC of 32 cores without IFMA. The three overloads had 8 cores each, side by side, and the seeds 9103 to 9105. No earlier build ran in turn with them.
+
+| In the rush, per second | Goodput: limit | Runs | Connections | One run of 7b5f6938's rules |
+| --- | --- | --- | --- | --- |
+| `box-overload-link` | 2,700 | **2,154; 2,433; 2,163** | 8; **13; 11** | 2,123 |
+| `box-overload-cores` | 2,500 | **2,213; 2,060; 876** | 11; 20; **98** | 1,968 |
+| `box-overload-crowd` | 4,700 | 8,487; 8,464; 8,495 | 5; 3; 4 | |
+
+The third run on one core had **two late ticks,** which were not traced. Of 201 random rushes, 7 failed: 500000016, 108 and 164 with a late tick, and 44, 83, 110 and 134 by players who were late or behind. 7b5f6938 passes the first of those, and was run only on the first 60.
+
+[`box-cheats`](../bench/results/box-cheats/2027-01-10-3e2db94f-excerpt.json) had 79.7% in time, **13 late ticks** and an overdue recovery. Its time was lost mostly in the waves of `equivocate` and `flood`, and its bots were short of cores.
+In 70 s of it with the earlier rules, the shared cores were 60 to 90% busy, and a witness's limit for them held its cap at 6,000 to 14,000 units. Doors refused at about 60% of that, and we infer that the lanes' headroom reserves the rest.
+A simulated third of that world, with only `withhold`, had a wait of 2,641 ms at the p99 under a large cap, and lost 2% of its actions under a third of 11,000.
+The same limit is the suspect in [`box-peak`](../bench/results/box-peak/2027-01-10-3e2db94f-excerpt.json), which certified 6,539 of 7,500 a second, and in [`box-outage`](../bench/results/box-outage/2027-01-10-3e2db94f-excerpt.json). Neither was traced.

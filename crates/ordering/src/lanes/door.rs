@@ -47,7 +47,6 @@ pub struct NextSeal {
 /// What lanes demanded in the newest final cut, in units of work for a tick.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LaneLoad {
-    /// Without what is left of a larger demand that has passed.
     pub own: u32,
     /// Lies between the demands of two honest lanes.
     pub median: u32,

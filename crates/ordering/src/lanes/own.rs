@@ -46,8 +46,6 @@ pub struct OwnLane {
     admitted: (Tick, usize),
     /// The most that the lane needed in a recent tick.
     peak: usize,
-    /// The same for what it admitted. `None` if its door was full in the last tick.
-    carried: Option<usize>,
     /// Of the batches for one tick.
     pub bytes_max: usize,
 }
@@ -92,7 +90,6 @@ impl OwnLane {
             unsealed: Vec::new(),
             admitted: (Tick(0), 0),
             peak: 0,
-            carried: Some(0),
             bytes_max: founding.capacity().lane_bytes(),
             founding,
         }
@@ -143,15 +140,11 @@ impl OwnLane {
         self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
-    /// The part of its `demanded` work that the lane needs. A door that was full for a moment goes on demanding several
-    /// times that, and its players must not be sent away for it.
-    pub fn needed(&self, demanded: u32) -> u32 {
-        self.carried.map_or(demanded, |work| demanded.min(with_headroom(work) as u32))
-    }
-
+    /// Actions come at random, so a tick's work varies by about twice its square root. Four times
+    /// that is enough headroom, and leaves the rest to the busier lanes.
     fn demand(&self, cap: u32) -> Demand {
         let left_out = self.waiting(|meant| self.overflowed(meant));
-        Demand { work: (with_headroom(self.peak) + left_out) as u32, cap }
+        Demand { work: (self.peak + 8 * self.peak.isqrt() + left_out) as u32, cap }
     }
 
     /// Those in flight, oldest first.
@@ -191,8 +184,6 @@ impl OwnLane {
             let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
             let has_spare = !std::mem::take(&mut self.was_full);
             self.peak = if self.is_cap_short && has_spare { faded.min(halved) } else { faded };
-            let carried = self.carried.map_or(0, |work| work * 7 / 8).max(self.admitted.1);
-            self.carried = has_spare.then_some(carried);
             self.admitted = (tick, 0);
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
@@ -260,12 +251,6 @@ impl OwnLane {
         let sealed = self.in_flight.drain(..).skip(std::mem::take(&mut self.resumed_count));
         sealed.flat_map(|(batch, _)| batch.actions.clone()).chain(self.unsealed.drain(..)).collect()
     }
-}
-
-/// Actions come at random, so a tick's work varies by about twice its square root. Four times
-/// that is enough headroom, and leaves the rest to the busier lanes.
-fn with_headroom(work: usize) -> usize {
-    work + 8 * work.isqrt()
 }
 
 #[cfg(test)]
@@ -337,20 +322,6 @@ mod tests {
         };
         assert_eq!(peaks(512), [256, 224, 196, 171, 149]);
         assert_eq!(peaks(513), [256, 224, 112, 80, 70]);
-    }
-
-    #[test]
-    fn a_lane_needs_all_that_it_demands_only_while_its_door_is_full() {
-        let scene = Scene::new();
-        let (mut own, cap) = (scene.own_lane(0), scene.founding.tick_work);
-        let needs = [false, true, false, false].into_iter().zip(1..).map(|(is_full, tick)| {
-            if is_full {
-                own.handle_full_door(cap);
-            }
-            own.seal(scene.actions(16), Seal { tick: Tick(tick), ..ANNOUNCING });
-            (own.needed(own.demand(cap).work), own.demand(cap).work)
-        });
-        assert_eq!(Vec::from_iter(needs)[1..], [(744, 744), (48, 666), (48, 588)]);
     }
 
     #[test]
