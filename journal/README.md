@@ -167,6 +167,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [named entities](named-entities.md) | How does a stream follow what is far away? |
 | [game kit](game-kit.md) | What does a studio need to ship its own game? |
 | [outside runs](outside-runs.md) | What did each check of the shipped clients under faults show? |
+| [the outside check of the grown system](outside-check-grown.md) | Do the promises hold through relays, overloads, new modules, guardians and an upgrade? |
 | [past runs](past-runs.md) | What did earlier programs measure? |
 | [residues](residues.md) | What did older fixes leave, and which of it is real? |
 
