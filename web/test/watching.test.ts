@@ -54,3 +54,21 @@ test("a link to no place or no citizen says so, and shows the world all the same
   await visitor.page.goto(`${stage.url}#watch/citizen/9000000`);
   await visitor.sees("No citizen has the id 9000000");
 });
+
+test("a name passes for a handle neither before a spectator nor in an offer", async () => {
+  const [real, fake] = [await joinAs("Edda"), await joinAs("@edda")];
+  await real.act({ type: "claim_handle", handle: "edda" });
+  const visitor = await stage.open(`${stage.url}#watch/citizen/${real.citizen}`);
+  const title = card(visitor).getByRole("heading");
+  await title.getByText(/edda/i).waitFor();
+  expect.soft(await title.locator(".handle").allTextContents()).toEqual(["@edda"]);
+  await visitor.page.goto(`${stage.url}#watch/citizen/${fake.citizen}`);
+  await card(visitor).locator("bdi", { hasText: "@edda" }).waitFor();
+  expect.soft(await title.textContent()).toContain(`@edda#${fake.citizen}`);
+
+  const ada = await stage.enter("Ada");
+  await fake.walkTo((await stage.recordOf(ada)).walk.to, 2);
+  const terms = { gives: [], wants: [{ good: "coin" as const, amount: 5 }] };
+  await fake.act({ type: "offer", to: (await stage.keyOf(ada)).citizen, terms });
+  expect(await ada.page.locator(".offered > span").textContent()).toBe(`@edda#${fake.citizen} offers you a trade`);
+});

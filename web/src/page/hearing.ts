@@ -36,8 +36,9 @@ export class Hearing {
   }
 
   /** Whether the name could pass for another's, for a handle, or for no name at all. */
-  needsNumber({ name, handle }: Named): boolean {
-    return !handle && (this.#sharedNames.has(name) || /^\P{L}*$|@/u.test(name.normalize("NFKC")));
+  needsNumber({ id, name, handle }: Named): boolean {
+    if (handle || (id === this.game.saved.citizen && !this.game.spectating)) return false;
+    return this.#sharedNames.has(name) || /^\P{L}*$|@/u.test(name.normalize("NFKC"));
   }
 
   /** Whether the citizen's speech is kept off the map. */

@@ -22,6 +22,16 @@ export interface Copy {
   state: "sent" | "unread" | "read";
 }
 
+/** Takes copies oldest first. The longest correspondence loses its oldest, until the rest fit. */
+function fairShare(copies: Copy[]): Set<Copy> {
+  const byPeer = new Map(copies.map(({ peer }) => [peer, [] as Copy[]]));
+  for (const copy of copies) byPeer.get(copy.peer)!.push(copy);
+  const threads = [...byPeer.values()];
+  for (let count = copies.length; count > COPIES_KEPT; count--)
+    threads.reduce((longest, thread) => (thread.length > longest.length ? thread : longest)).shift();
+  return new Set(threads.flat());
+}
+
 export class Letters {
   /** What has been typed and not yet sent, by recipient. */
   readonly drafts = new Map<number, string>();
@@ -41,7 +51,9 @@ export class Letters {
   /** Takes all that the mailbox holds. */
   receive(citizen: number, letters: Letter[], friends: number[]): void {
     const copies = new Map(this.#copiesOf(citizen).map((copy) => [copy.id, copy]));
-    const news = letters.filter(({ id, text }) => !copies.has(id) || (text !== null && copies.get(id)!.text === null));
+    const news = letters
+      .filter(({ from }) => !this.game.hearing.isMuted(from))
+      .filter(({ id, text }) => !copies.has(id) || (text !== null && copies.get(id)!.text === null));
     if (news.length === 0) return;
     for (const { id, from, tick, text } of news) copies.set(id, { id, peer: from, tick, text, state: "unread" });
     // A stranger's letter goes with the mailbox's, so that strangers cannot push a correspondence out.
@@ -51,12 +63,12 @@ export class Letters {
       ...[...copies.values()].filter(({ state }) => state === "sent").map(({ peer }) => peer),
     ]);
     const all = [...copies.values()].sort((one, other) => one.tick - other.tick);
-    const kept = new Set(all.filter(({ peer }) => known.has(peer)).slice(-COPIES_KEPT));
+    const kept = fairShare(all.filter(({ peer }) => known.has(peer)));
     this.#save(
       citizen,
       all.filter((copy) => kept.has(copy) || inMailbox.has(copy.id)),
     );
-    const isOfFriend = news.some(({ from }) => friends.includes(from) && !this.game.hearing.isMuted(from));
+    const isOfFriend = news.some(({ from }) => friends.includes(from));
     if (isOfFriend && this.game.panel !== "letters") this.game.notify("A friend has written to you");
   }
 

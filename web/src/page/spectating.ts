@@ -6,6 +6,7 @@
 import { AREA_TILES, distance, type Area, type Tile } from "../client/index.ts";
 import { areaOf } from "../client/rules/land.ts";
 import type { Game } from "./game.ts";
+import type { Named } from "./hearing.ts";
 
 const LINK = /^#watch\/(\d{1,8}|citizen)\/(\d{1,8})$/;
 /** Each change of area costs whole scenes, so one who walks along a border must not cause one at every step. */
@@ -20,8 +21,8 @@ export const watchLink = (of: Area | number): string =>
 const middleOf = ({ x, y }: Area): Tile => ({ x: (x + 0.5) * AREA_TILES, y: (y + 0.5) * AREA_TILES });
 
 export class Spectating {
-  /** Whom the link names, and the name that was last proved. */
-  citizen: { id: number; name?: string } | undefined;
+  /** Whom the link names, and the name and handle that were last proved. */
+  citizen: { id: number; who?: Named } | undefined;
   /** The centre of the surroundings that are followed. */
   area: Area | undefined;
   /** What the camera looks at, while no citizen is in sight to follow. */
@@ -74,7 +75,7 @@ export class Spectating {
     if (!citizen || !game.tick?.things) return;
     const seen = game.things.get(citizen.id);
     if (seen?.type !== "citizen") return void (game.now >= this.#lookupTick && this.#lookUp());
-    [citizen.name, this.trouble, this.#lookupTicks] = [seen.name, undefined, LOOKUP_TICKS_MIN];
+    [citizen.who, this.trouble, this.#lookupTicks] = [seen, undefined, LOOKUP_TICKS_MIN];
     this.#lookAt(game.land.position(seen, game.now));
   }
 
@@ -88,7 +89,8 @@ export class Spectating {
     if (found instanceof Error) this.trouble = found.message;
     else if (found.value?.type !== "citizen") this.trouble = `No citizen has the id ${citizen!.id}.`;
     else {
-      [citizen!.name, this.trouble] = [found.value.name, undefined];
+      const { name, handle } = found.value;
+      [citizen!.who, this.trouble] = [{ id: citizen!.id, name, handle }, undefined];
       this.#lookAt(found.value.walk.to);
     }
     game.changed();

@@ -6,7 +6,7 @@ import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
 import type { Deed } from "../deeds.ts";
 import type { Game } from "../game.ts";
-import { SPEECH_TICKS } from "../hearing.ts";
+import { SPEECH_TICKS, type Named } from "../hearing.ts";
 import { isClosedAlready } from "../orders.ts";
 import { nextStep } from "../quests.ts";
 import { deedInWords, isDangerous, thingInWords } from "../words.ts";
@@ -261,6 +261,10 @@ export class MapView {
     return stamps;
   }
 
+  #nameOf(who: Named): string {
+    return this.game.hearing.needsNumber(who) ? `${who.name} #${who.id}` : who.name;
+  }
+
   /** In order of importance, because a label gives way to those before it. */
   #drawLabels(own: Figure | undefined): void {
     const { now, me } = this.game;
@@ -268,9 +272,11 @@ export class MapView {
     const spot = me && this.#pointer ? this.#camera.toTile(this.#pointer) : null;
     const hovered = spot && this.#figureAt(spot);
     const isStone = spot && isOnWaystone(spot);
-    if (hovered && hovered !== own)
-      labels.put("hint", 0, thingInWords(hovered.thing, now, me), this.#above(hovered, 6));
-    else if (isStone) labels.put("hint", 0, "Waystone · travel", { x: this.#pointer!.x, y: this.#pointer!.y - 16 });
+    if (hovered && hovered !== own) {
+      const { thing } = hovered;
+      const hint = thing.type === "citizen" ? this.#nameOf(thing) : thingInWords(thing, now, me);
+      labels.put("hint", 0, hint, this.#above(hovered, 6));
+    } else if (isStone) labels.put("hint", 0, "Waystone · travel", { x: this.#pointer!.x, y: this.#pointer!.y - 16 });
     this.#screen.canvas.style.cursor = isStone || hovered ? "pointer" : "";
 
     const people = this.#nearestFirst(
@@ -288,9 +294,9 @@ export class MapView {
     }
     for (const figure of people.slice(0, NAMES_MAX)) {
       const person = figure.thing as Thing & Person;
-      const { id, name, handle } = person;
+      const { id, handle } = person;
       if (handle) labels.put("name handle", id, `@${handle}`, this.#above(figure));
-      else labels.put("name", id, this.game.hearing.needsNumber(person) ? `${name} #${id}` : name, this.#above(figure));
+      else labels.put("name", id, this.#nameOf(person), this.#above(figure));
     }
     for (const figure of this.#inView) {
       const { thing } = figure;

@@ -50,7 +50,7 @@ export function Offers({ game }: Props) {
       {makers.slice(0, OFFERS_SHOWN).map((maker) => (
         <aside class="card offered" key={maker.id}>
           <span>
-            <Who who={maker} /> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
+            <Who game={game} who={maker} /> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
           </span>
           <button class="button" onClick={() => game.showPerson(maker)}>
             See offer

@@ -76,11 +76,8 @@ function Log({ game }: Props) {
         {lines.map((line) => (
           <li key={line} class={line.id === game.saved.citizen ? "own" : ""}>
             <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
-              <Who who={line} />
-            </button>
-            {line.id !== game.saved.citizen && hearing.needsNumber(line) && (
-              <small title="Anybody can take any name, but not this number">#{line.id}</small>
-            )}{" "}
+              <Who game={game} who={line} />
+            </button>{" "}
             <bdi>{line.text}</bdi>
           </li>
         ))}

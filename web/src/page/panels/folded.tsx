@@ -43,7 +43,7 @@ export function Folded({ game }: Props) {
           <li key={last.id}>
             <div>
               <button class="link" onClick={() => game.showPerson(last)}>
-                <Who who={last} />
+                <Who game={game} who={last} />
               </button>{" "}
               <small>
                 citizen {last.id} · {some(count, "line")}

@@ -5,7 +5,16 @@ import type { Props } from "./parts.tsx";
 
 export const Handle = ({ handle }: { handle: string }) => <span class="handle">@{handle}</span>;
 
-export const Who = ({ who }: { who: Named }) => (who.handle ? <Handle handle={who.handle} /> : <bdi>{who.name}</bdi>);
+/** The handle, or else the name, with the citizen's number if the name could mislead. */
+export function Who({ game, who }: Props & { who: Named }) {
+  if (who.handle) return <Handle handle={who.handle} />;
+  return (
+    <>
+      <bdi>{who.name}</bdi>
+      {game.hearing.needsNumber(who) && <small title="Anybody can take any name, but not this number">#{who.id}</small>}
+    </>
+  );
+}
 
 /** For a citizen who is known to have a handle. */
 export function HandleOf({ game, id }: Props & { id: number }) {

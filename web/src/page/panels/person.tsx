@@ -6,7 +6,7 @@ import { NO_GEAR } from "../map/figure.ts";
 import { watchLink } from "../spectating.ts";
 import { Barter } from "./barter.tsx";
 import { Portrait } from "./hud.tsx";
-import { Handle } from "./names.tsx";
+import { Handle, Who } from "./names.tsx";
 import { Icon, type Props } from "./parts.tsx";
 import { Acquaintance, Listing } from "./relations.tsx";
 
@@ -24,7 +24,8 @@ export function Person({ game }: Props) {
       <div class="person">
         <Portrait id={id} look={look} />
         <div>
-          <bdi class="who">{name}</bdi> {handle && <Handle handle={handle} />}
+          <span class="who">{handle ? <bdi>{name}</bdi> : <Who game={game} who={{ id, name }} />}</span>{" "}
+          {handle && <Handle handle={handle} />}
           <br />
           <small>
             Citizen {id} · {tiles === undefined ? "out of sight" : tiles > 1 ? `${tiles} tiles away` : "beside you"}

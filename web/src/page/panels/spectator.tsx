@@ -3,17 +3,19 @@
 import { areaOf } from "../../client/rules/land.ts";
 import { permanent } from "../links.ts";
 import { watchLink } from "../spectating.ts";
+import { Who } from "./names.tsx";
 import type { Props } from "./parts.tsx";
 
 export function Spectator({ game }: Props) {
   const { citizen, spot, trouble } = game.spectating!;
   const area = spot && areaOf(spot);
-  const isHidden = citizen?.name !== undefined && game.tick?.things && !game.things.has(citizen.id);
+  const isHidden = citizen?.who && game.tick?.things && !game.things.has(citizen.id);
   return (
     <aside class="card guide" aria-label="Watching">
       <header>
         <h3>
-          Watching {citizen ? <bdi>{citizen.name ?? `citizen ${citizen.id}`}</bdi> : "a place"}
+          Watching{" "}
+          {citizen?.who ? <Who game={game} who={citizen.who} /> : citizen ? `citizen ${citizen.id}` : "a place"}
           {area && ` in area ${area.x}, ${area.y}`}
         </h3>
       </header>
