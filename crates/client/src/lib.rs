@@ -22,6 +22,7 @@ mod kept;
 mod player;
 mod policy;
 mod present;
+pub mod recovery;
 mod transport;
 mod verify;
 

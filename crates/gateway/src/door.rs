@@ -18,13 +18,14 @@ use crate::{
     joins::{Join, Joins},
 };
 use foldhash::HashMap;
-use hollowmere_governance::{amendment, cold_keys};
+use hollowmere_governance::{amendment, clock, cold_keys};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding,
     account::{self, ALLOWANCE_BURST, ALLOWANCE_PER_TICK, AccountVerb},
     api::Reason,
     keys::PublicKey,
+    recovery::RecoveryVerb,
 };
 use hollowmere_state::Rulebook;
 use parking_lot::Mutex;
@@ -89,7 +90,7 @@ struct State {
 }
 
 /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
-/// So has a seat's word on its cold key: a thief who spends that begins its own notice again.
+/// So has one that cancels or claims a recovery, and a seat's word on its cold key: a thief who spends that begins its own notice again.
 type CallerId = (EntityId, Option<Box<PublicKey>>);
 
 /// One connection, as a door knows it.
@@ -194,17 +195,25 @@ impl Door {
         let record = record.as_deref();
         let tick = newest.certified.tick() + 1;
         let is_seats = amendment::is_reserved(action.citizen);
+        let recovery = RecoveryVerb::decode(&action.verb);
         if is_seats {
             if !hollowmere_governance::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }
         } else {
             let added_slots = self.founding.committees.at(tick).slots().added();
-            account::admit(&self.founding.world, added_slots, record, &action, tick)?;
+            let now =
+                recovery.as_ref().and_then(|_| clock::moment(&newest.world, tick, &self.founding));
+            let terms = (&self.founding.world, added_slots, now.as_ref());
+            account::admit_in(Vec::new(), terms, record, &action, tick)?;
         }
 
         let revokes =
             matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }))
+                || matches!(
+                    recovery,
+                    Some(RecoveryVerb::CancelRecovery | RecoveryVerb::ClaimRecovery)
+                )
                 || is_seats && cold_keys::is_lasting_word(&action, tick);
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {

@@ -8,6 +8,7 @@
 pub mod amendment;
 mod ballot;
 pub mod chunks;
+pub mod clock;
 pub mod cold_keys;
 pub mod election;
 pub mod modules;
@@ -25,7 +26,7 @@ pub use records::{Records, RecordsMut, tagged, untagged};
 use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, Header, Tick};
 
 /// Whether a door should let this action under a reserved id in for `tick`, which follows `records`.
-/// No door admits a chunk of a module, since witnesses put those into their own lanes.
+/// No door admits a chunk of a module or a beat, since witnesses put those into their own lanes.
 pub fn admits(action: &Action, records: &impl Records, tick: Tick, founding: &Founding) -> bool {
     proposal::Proposal::record_after(action, records, tick, founding).is_some()
         || pledges::Statements::after(action, records, tick, founding).is_some()
@@ -63,7 +64,8 @@ pub fn count(
     let mut outcomes = pledges::count(records, pledged, tick, founding);
     let has_statement = outcomes.iter().any(Option::is_some);
     outcomes.extend(succession::count(records, seats, tick, founding));
-    // Chunks lie among the votes on seats, and are none.
+    // Beats and chunks lie among the votes on seats, and are none.
+    clock::count(records, (seats, &mut outcomes[pledged.len()..]), tick, founding);
     let chunks = (seats, &mut outcomes[pledged.len()..]);
     let votes = (amendments, modules::count_chunks(records, chunks, tick, founding));
     outcomes.extend(amendment::count_votes(records, votes, tick, founding));

@@ -8,8 +8,11 @@
 //! gets a receipt. Failing in the game is of the second kind, so a failure is never run again.
 
 use crate::{
-    Action, ActionBody, Tick, WorldParams, api::Reason, decode, decode_first, encode,
+    Action, ActionBody, Tick, WorldParams,
+    api::Reason,
+    decode, decode_first, encode,
     keys::PublicKey,
+    recovery::{Moment, RecoveryVerb},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Entity;
@@ -35,6 +38,7 @@ pub struct Account {
     pub allowance: Allowance,
     /// Whether the game ever said that the citizen owns something. Only one who does not can lapse.
     pub has_earned: bool,
+    /// Some may only [store](Key::stored) the citizen's guardians.
     pub keys: Vec<Key>,
 }
 
@@ -141,7 +145,7 @@ pub struct Admitted {
 }
 
 /// Whether the action gets a receipt in `tick`, if it finds this record under its citizen's id.
-/// A door asks this too, and for a door it is only advice: other actions may still come first.
+/// This is for a world without guardians.
 pub fn admit(
     world: &WorldParams,
     added_slots: u32,
@@ -149,14 +153,15 @@ pub fn admit(
     action: &ActionBody,
     tick: Tick,
 ) -> Result<Admitted, Reason> {
-    admit_in(Vec::new(), (world, added_slots), record, action, tick)
+    admit_in(Vec::new(), (world, added_slots, None), record, action, tick)
 }
 
-/// The same, and the account's keys reuse the memory of `keys`.
+/// The same for any world, and the account's keys reuse the memory of `keys`. A door asks this too, and for
+/// a door it is only advice: other actions may still come first.
 #[inline]
 pub fn admit_in(
     keys: Vec<Key>,
-    (world, added_slots): (&WorldParams, u32),
+    (world, added_slots, recovery): (&WorldParams, u32, Option<&Moment>),
     record: Option<&[u8]>,
     action: &ActionBody,
     tick: Tick,
@@ -168,7 +173,13 @@ pub fn admit_in(
         return Err(Reason::TooEarly);
     }
     let holder = record.and_then(|record| Account::of_record_in(keys, record));
-    let Some(account) = holder.filter(|account| account.live_key(&action.key).is_some()) else {
+    let holder = match holder {
+        Some(account) if account.live_key(&action.key).is_none() => {
+            account.with_claimant(action, recovery, tick)
+        }
+        holder => holder,
+    };
+    let Some(account) = holder else {
         let Some(AccountVerb::Join { name }) = AccountVerb::decode(&action.verb) else {
             return Err(Reason::Unauthorised);
         };
@@ -185,11 +196,13 @@ pub fn admit_in(
         return Err(Reason::NumberUsed);
     }
     // Otherwise a stolen key could fend off its own revocation by using up the allowance.
-    let revokes = || match AccountVerb::decode(&action.verb) {
+    let is_urgent = || match AccountVerb::decode(&action.verb) {
         Some(AccountVerb::RevokeKey { key }) => account.check_revoke(&action.key, &key).is_ok(),
-        _ => false,
+        _ => RecoveryVerb::decode(&action.verb)
+            .zip(recovery)
+            .is_some_and(|(verb, now)| verb.is_urgent(&account, &action.key, now)),
     };
-    if account.allowance.left(tick) == 0 && !revokes() {
+    if account.allowance.left(tick) == 0 && !is_urgent() {
         return Err(Reason::OverAllowance);
     }
     Ok(Admitted { account, newcomer: None })
@@ -379,9 +392,34 @@ impl Account {
         self.revoke(signer, signer, tick)
     }
 
+    pub fn is_owner(&self, public: &PublicKey) -> bool {
+        self.live_key(public).is_some_and(|key| key.owner)
+    }
+
     fn require_owner(&self, signer: &PublicKey) -> Change {
-        let is_owner = self.live_key(signer).is_some_and(|key| key.owner);
-        if is_owner { Ok(()) } else { Err(AccountOutcome::NotOwner) }
+        if self.is_owner(signer) { Ok(()) } else { Err(AccountOutcome::NotOwner) }
+    }
+
+    /// With the signing key as a guest's, if the action claims a recovery that is due. Where all places
+    /// are taken, the oldest guest's key is revoked for it, or else the oldest owner's.
+    #[cold]
+    fn with_claimant(
+        mut self,
+        action: &ActionBody,
+        now: Option<&Moment>,
+        tick: Tick,
+    ) -> Option<Self> {
+        let verb = RecoveryVerb::decode(&action.verb)?;
+        verb.is_urgent(&self, &action.key, now?).then_some(())?;
+        if self.keys.iter().filter(|key| key.is_live()).count() >= KEYS_LIVE_MAX {
+            let live = self.keys.iter_mut().filter(|key| key.is_live());
+            live.min_by_key(|key| key.owner)?.revoked_at = Some(tick);
+        }
+        self.insert(action.key, false, tick).ok().map(|()| self)
+    }
+
+    pub(crate) fn make_owner(&mut self, public: &PublicKey) {
+        self.keys.iter_mut().filter(|key| key.public == *public).for_each(|key| key.owner = true);
     }
 
     /// Changes nothing if it fails.
@@ -394,10 +432,11 @@ impl Account {
             known.revoked_at = None;
             return Ok(());
         }
-        if self.keys.iter().filter(|key| !key.can_be_forgotten(tick)).count() >= KEYS_MAX {
+        let is_kept = |key: &&Key| key.stored().is_none() && !key.can_be_forgotten(tick);
+        if self.keys.iter().filter(is_kept).count() >= KEYS_MAX {
             return Err(AccountOutcome::TooManyKeys);
         }
-        self.keys.retain(|key| !key.can_be_forgotten(tick));
+        self.keys.retain(|key| key.stored().is_some() || !key.can_be_forgotten(tick));
         self.keys.push(Key::new(public, owner));
         Ok(())
     }
@@ -432,6 +471,23 @@ impl Allowance {
 }
 
 impl Key {
+    pub(crate) const STORED_BYTES: usize = 63;
+    /// Of small order, so no action can add it.
+    const STORING: PublicKey = PublicKey([0; 32]);
+
+    /// An entry that only stores bytes. To a reader that does not know this, it is a key that was revoked before
+    /// the first tick and has used no number.
+    pub(crate) fn storing(bytes: &[u8]) -> Self {
+        let mut key = Self { revoked_at: Some(Tick(0)), ..Self::new(Self::STORING, false) };
+        key.window.used[1..=bytes.len()].copy_from_slice(bytes);
+        key
+    }
+
+    /// A part of the citizen's [`Guard`](crate::recovery::Guard), if this entry is no key.
+    pub fn stored(&self) -> Option<&[u8]> {
+        (self.public == Self::STORING).then(|| &self.window.used[1..])
+    }
+
     fn new(public: PublicKey, owner: bool) -> Self {
         Self { public, owner, revoked_at: None, window: Window::default() }
     }
@@ -489,7 +545,7 @@ impl Window {
 }
 
 /// Whether this encodes one of Ed25519's eight points of small order, for which anyone can sign.
-fn is_weak(PublicKey(public): &PublicKey) -> bool {
+pub(crate) fn is_weak(PublicKey(public): &PublicKey) -> bool {
     const ONES: u128 = u128::MAX;
     // The y coordinates as (high, low) halves: 0, 1, p - 1, p, p + 1, and the two of order 8.
     const WEAK: [(u128, u128); 7] = [

@@ -26,6 +26,7 @@ pub mod packed;
 pub mod pledge;
 pub mod present;
 mod receipt;
+pub mod recovery;
 mod scene;
 mod seed;
 mod shares;

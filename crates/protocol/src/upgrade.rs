@@ -17,7 +17,8 @@ impl Build {
 }
 
 /// What each upgrade brings, from the first.
-const NAMES: &[&str] = &["the corrected counting of votes", "rules as modules"];
+const NAMES: &[&str] =
+    &["the corrected counting of votes", "rules as modules", "recovery by guardians"];
 
 /// A build or a world that has an upgrade has all earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +28,7 @@ impl Upgrade {
     pub const NONE: Self = Self(0);
     pub const CORRECTED_COUNTING: Self = Self(1);
     pub const MODULES: Self = Self(2);
+    pub const GUARDIANS: Self = Self(3);
     /// The last that this build has.
     pub const NEWEST: Self = Self(NAMES.len() as u8);
 

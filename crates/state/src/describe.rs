@@ -6,6 +6,7 @@ use hollowmere_governance::amendment::Schedule;
 use hollowmere_protocol::{
     Founding, Tick,
     account::{Account, AccountOutcome, AccountVerb},
+    recovery::{Guard, RecoveryVerb},
 };
 use serde_json::json;
 
@@ -51,6 +52,7 @@ impl<'a> Describer<'a> {
     pub fn verb(&self, verb: &[u8]) -> Json {
         match AccountVerb::decode(verb) {
             Some(verb) => json!({ "account": verb }),
+            None if let Some(verb) = RecoveryVerb::decode(verb) => json!({ "account": verb }),
             None if AccountVerb::claims(verb) => hex::encode(verb).into(),
             None => self.describe(Subject::Verb(verb), verb),
         }
@@ -76,7 +78,14 @@ impl<'a> Describer<'a> {
 
     /// The engine's part of a record. Null unless it is a citizen's.
     pub fn account(&self, record: &[u8]) -> Json {
-        json!(Account::of_record(record))
+        let Some(mut account) = Account::of_record(record) else { return Json::Null };
+        let guard = Guard::of(&account);
+        account.keys.retain(|key| key.stored().is_none());
+        let mut described = json!(account);
+        if guard != Guard::default() {
+            described["guard"] = json!(guard);
+        }
+        described
     }
 
     pub fn sight(&self, sight: &[u8]) -> Json {

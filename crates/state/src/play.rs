@@ -15,6 +15,7 @@ use hollowmere_protocol::{
     ActionBody, EntityId, Hash, Inputs, Tick,
     account::{Account, AccountOutcome, AccountVerb, Admitted, admit_in},
     keys::SecretKey,
+    recovery::Moment,
 };
 use std::collections::BTreeMap;
 
@@ -25,6 +26,8 @@ pub struct Play<'a> {
     pub context: Context<'a>,
     /// The world's cap, of which metered rules get their shares of [`fuel`].
     pub(crate) tick_work: u32,
+    /// `None` in a world that has no guardians yet.
+    pub recovery: Option<Moment>,
 }
 
 /// An action, as far as a game may know it.
@@ -48,7 +51,7 @@ pub(crate) struct Ran {
 
 impl<'a> Play<'a> {
     pub fn new(game: &'a dyn Game, context: Context<'a>) -> Self {
-        Self { rules: InForce::Native(Native(game)), context, tick_work: 0 }
+        Self { rules: InForce::Native(Native(game)), context, tick_work: 0, recovery: None }
     }
 
     /// With the dice of its tick, which has these inputs.
@@ -90,7 +93,8 @@ impl<'a> Play<'a> {
         };
         account.charge(action, tick);
         if newcomer.is_none() && AccountVerb::claims(&action.verb) {
-            let outcome = account.perform(action, tick).encode();
+            let outcome = self.recover(storage, action, &mut account);
+            let outcome = outcome.unwrap_or_else(|| account.perform(action, tick)).encode();
             set_account(storage, id, &account);
             return Ok(Some(Applied { outcome, ..Applied::default() }));
         }
@@ -154,8 +158,8 @@ impl<'a> Play<'a> {
     fn admit(&self, storage: &mut impl Storage, action: &ActionBody) -> Option<Admitted> {
         let (Context { world, added_slots, tick, .. }, id) = (self.context, action.citizen);
         let keys = storage.spares().map(|it| std::mem::take(&mut it.keys)).unwrap_or_default();
-        let admitted =
-            admit_in(keys, (world, added_slots), storage.record(id), action, Tick(tick)).ok()?;
+        let terms = (world, added_slots, self.recovery.as_ref());
+        let admitted = admit_in(keys, terms, storage.record(id), action, Tick(tick)).ok()?;
         // An added slot may hold an entity of the game's that has pages and no record.
         let is_taken =
             id >= world.citizen_slots && storage.record(id).is_none() && storage.page_count(id) > 0;
@@ -299,7 +303,7 @@ fn conclude(
 }
 
 /// Keeps the entity as it is.
-fn set_account(storage: &mut impl Storage, id: EntityId, account: &Account) {
+pub(crate) fn set_account(storage: &mut impl Storage, id: EntityId, account: &Account) {
     let spare = Spares::record(storage);
     let entity = storage.record(id).and_then(hollowmere_game::Entity::of_record);
     let record = account.record_in(spare, &entity.unwrap_or_default());

@@ -70,12 +70,19 @@ pub trait Parent {
 pub enum Note {
     Timer(Timer),
     Fault(Box<Fault>),
+    /// A delay of recovery has begun, which ends when the clock shows this.
+    Delay(u64),
 }
 
 impl Note {
     pub fn timer(&self) -> Option<Timer> {
         let Self::Timer(timer) = self else { return None };
         Some(*timer)
+    }
+
+    pub fn delay(&self) -> Option<u64> {
+        let Self::Delay(due) = self else { return None };
+        Some(*due)
     }
 
     pub fn fault(&self) -> Option<&Fault> {

@@ -22,10 +22,11 @@ type Word = (EntityId, u64, Vec<u8>);
 
 impl Handle {
     /// Pledges to the world's next [upgrade](upgrades) if this build has it. Consents to an elected removal
-    /// that leaves this seat, for as long as the witness signs.
+    /// that leaves this seat, for as long as the witness signs. Beats while a delay of recovery is running.
     pub async fn speak_for_seat(&self, key: &SecretKey) -> Infallible {
-        let (mut recent, mut again_at) = (self.watch(), Tick(0));
+        let (mut recent, mut again_at, mut beat_at) = (self.watch(), Tick(0), Tick(0));
         while recent.changed().await.is_ok() {
+            self.beat(key, &mut beat_at);
             let newest = recent.borrow_and_update().newest_if_current().cloned();
             if let Some(newest) = newest.filter(|it| again_at <= it.certified.tick())
                 && let expiry = newest.certified.tick() + LIFE_TICKS

@@ -9,5 +9,9 @@ export { Founding, TwoChains, type Certified, type Committee } from "./protocol/
 export type { Area, Card, Certificate, FoundingRecord, Header, SeatChange } from "./protocol/layouts.ts";
 export { LAST_ID } from "./protocol/listing.ts";
 export type { Account, AccountVerb } from "./protocol/records.ts";
+export { canGuard, delaysOf, fingerprint, GUARDIANS_MAX, guardOf } from "./protocol/recovery.ts";
+export { NO_GUARDIANS, readRequest, requestFor } from "./protocol/recovery.ts";
+export type { Guard, Guardians, Recovery, RecoveryVerb } from "./protocol/recovery.ts";
+export { claimRecovery, isRecoverable, lookUpGuard, recover, type Guarded, type RecoverOptions } from "./recovery.ts";
 export type { PlaceInLine } from "./stream.ts";
 export { JoinRefused, type JoinOptions, type OpenOptions, type Proved, type RejoinOptions } from "./world.ts";

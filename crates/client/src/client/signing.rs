@@ -7,6 +7,7 @@ use hollowmere_protocol::{
     Action, Tick,
     account::{Account, AccountVerb},
     api::{self, Follow},
+    recovery::RecoveryVerb,
 };
 
 /// How long an action is tried unless the caller says otherwise: 12 s with the usual tick. That outlasts a halt of
@@ -174,7 +175,7 @@ pub(crate) fn is_join(verb: &[u8]) -> bool {
 
 /// A change of keys goes before all else, since a thief may be using the old one.
 fn changes_keys(verb: &[u8]) -> bool {
-    AccountVerb::decode(verb).is_some() && !is_join(verb)
+    AccountVerb::decode(verb).is_some() && !is_join(verb) || RecoveryVerb::decode(verb).is_some()
 }
 
 #[cfg(test)]

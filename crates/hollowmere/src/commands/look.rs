@@ -32,6 +32,8 @@ enum What {
     Me,
     /// The nearest things of each kind that your citizen can see; with --json, all of them.
     Around,
+    /// A citizen's guardians, and any recovery that is under way [default: yours].
+    Guardians { citizen: Option<EntityId> },
     /// A tick's certificate [default: the newest].
     Tick { tick: Option<Tick> },
     /// A citizen, creature, resource, plot or order book.
@@ -102,6 +104,11 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
                 lines.extend(words::crowd(around));
                 lines.join("\n")
             });
+            return Ok(());
+        }
+        What::Guardians { citizen } => {
+            let (found, text) = super::guardians::look(&visit, citizen).await?;
+            playing.print(&found, || text);
             return Ok(());
         }
         What::Tick { tick } => self::tick(&visit, tick).await?,
@@ -206,6 +213,7 @@ async fn me(visit: &Visit, path: &Path) -> anyhow::Result<Value> {
     let is_own = |proof: &EntityProof| visit.check_own(Account::of_record(&proof.record).as_ref());
     let (tick, proof) = entity(visit, own.citizen, |proof| is_own(proof).is_ok()).await?;
     is_own(&proof).with_context(|| format!("as of tick {tick}"))?;
+    super::guardians::warn(visit, Account::of_record(&proof.record).as_ref()).await;
     let successor = CitizenFile::spare_path(path);
     if successor.exists() {
         eprintln!(

@@ -9,6 +9,7 @@ pub mod dev;
 pub mod doctor;
 pub mod found;
 mod game;
+mod guardians;
 pub mod holders;
 pub mod init;
 pub mod join;
@@ -16,6 +17,7 @@ pub mod look;
 pub mod move_out;
 pub mod nominate;
 mod ports;
+pub mod recover;
 pub mod relay;
 pub mod reopen;
 pub mod replay;
@@ -47,6 +49,8 @@ pub enum Command {
     Watch(watch::Args),
     /// Look something up, and verify its proof.
     Look(look::Args),
+    /// Get a lost citizen back, with the help of its guardians.
+    Recover(recover::Args),
 }
 
 impl Command {
@@ -57,6 +61,7 @@ impl Command {
             Self::Act(args) => block_on(act::run(args)),
             Self::Watch(args) => block_on(watch::run(args)),
             Self::Look(args) => block_on(look::run(args)),
+            Self::Recover(args) => block_on(recover::run(args)),
         }
     }
 }

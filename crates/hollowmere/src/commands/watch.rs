@@ -4,7 +4,7 @@ use crate::{
 };
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
-use hollowmere_protocol::{Area, EntityId, Tick, account};
+use hollowmere_protocol::{Area, EntityId, Tick, account, recovery::Guard};
 use hollowmere_rules::{PART_BODY, PART_SPEECH, PART_THING, Sight};
 use serde_json::json;
 
@@ -53,6 +53,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
         first = visit.find_own(&mut player, first).await?;
     }
     let (mut event, mut has_lapsed) = (Event::Tick(first), false);
+    let mut known = Guard::default();
     let mut ticks_left = ticks.unwrap_or(u64::MAX);
     loop {
         match event {
@@ -64,6 +65,11 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                 has_lapsed = account::is_open(&visit.founding.world, record, seen.tick().next());
                 visit.remember(seen.tick());
                 show(&seen, &visit, &playing);
+                if let Some(account) = playing::account(&seen).filter(|_| is_own)
+                    && std::mem::replace(&mut known, Guard::of(&account)) != known
+                {
+                    super::guardians::warn(&visit, Some(&account)).await;
+                }
                 ticks_left = ticks_left.saturating_sub(1);
                 if ticks_left == 0 {
                     return Ok(());

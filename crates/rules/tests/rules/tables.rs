@@ -97,7 +97,9 @@ fn the_specification_has_the_tables_of_the_rules() {
             text += &format!("| {tag} {name} | {} |\n", cells.join(" | "));
         }
     }
-    pin("docs/reference/rules.md", |old| [old.split(DOCS_MARK).next().unwrap(), DOCS_MARK, &text].concat());
+    pin("docs/reference/rules.md", |old| {
+        [old.split(DOCS_MARK).next().unwrap(), DOCS_MARK, &text].concat()
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 import * as b from "../borsh.ts";
 import { Area } from "./layouts.ts";
+import { withRecovery } from "./recovery.ts";
 
 const Key = b.struct({
   public: b.hex(32),
@@ -20,12 +21,12 @@ export const ACCOUNT_VERBS = {
   revoke_key: { key: b.hex(32) },
   replace_key: { key: b.hex(32) },
 };
-export const AccountVerb = b.union(ACCOUNT_VERBS, ACCOUNT_VERB_TAGS);
+export const AccountVerb = withRecovery(b.union(ACCOUNT_VERBS, ACCOUNT_VERB_TAGS));
 export type AccountVerb = b.Of<typeof AccountVerb>;
 
-/** Which of the engine's verbs begins with this byte, if any does. */
+/** Which of the engine's verbs begins with this byte, if any does. Those of recovery count as `add_key`. */
 export const accountVerbOf = (tag: number | undefined) =>
-  (Object.keys(ACCOUNT_VERB_TAGS) as AccountVerb["type"][]).find((type) => ACCOUNT_VERB_TAGS[type] === tag);
+  (Object.keys(ACCOUNT_VERBS) as (keyof typeof ACCOUNT_VERBS)[]).find((type) => ACCOUNT_VERB_TAGS[type] === tag);
 
 export const ACCOUNT_OUTCOME_TAG = 0xfe;
 /** What came of one of the engine's verbs, or of an action that met a bug in the rules. All but the first are failures. */

@@ -3,6 +3,7 @@
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
 import { ACCOUNT_OUTCOMES, ACCOUNT_VERB_TAGS, ACCOUNT_VERBS, RawRecord, type Account } from "../protocol/records.ts";
+import { withRecovery } from "../protocol/recovery.ts";
 import { frozen } from "../values.ts";
 import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
 
@@ -113,7 +114,7 @@ const verbs = {
   finish: { quest: b.oneOf(namesOf(QUESTS)) },
   swap: { good: Good, worn: b.option(Good) },
 };
-export const Verb = b.union(verbs, VERB_TAGS);
+export const Verb = withRecovery(b.union(verbs, VERB_TAGS));
 export type Verb = b.Of<typeof Verb>;
 
 // prettier-ignore

@@ -1,0 +1,218 @@
+// An owner's guardians, and the warning of a recovery.
+
+import { useState } from "preact/hooks";
+import { canGuard, delaysOf, fingerprint, GUARDIANS_MAX, liveKey, NO_GUARDIANS } from "../../client/index.ts";
+import type { Guardians as Named, Recovery } from "../../client/index.ts";
+import type { Game } from "../game.ts";
+import { ActButton, OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
+import { Approve, CitizenName, NumberField, ticksInWords, useRequestLink } from "./recovery.tsx";
+
+/** The number of the engine's upgrade that brings guardians. */
+const UPGRADE = 3;
+
+const isOwner = (game: Game) => Boolean(liveKey(game.me!, game.publicKey!)?.owner);
+
+/** Null while the clock is unknown. */
+function leftUntil(game: Game, due: number): string | null {
+  const { open } = game.guardianship;
+  return open === null ? null : due <= open ? "at any moment" : `in about ${ticksInWords(game, due - open)}`;
+}
+
+function Names({ game, citizens }: Props & { citizens: number[] }) {
+  return (
+    <>
+      {citizens.map((id, place) => (
+        <span key={id}>
+          {place > 0 && ", "}
+          <CitizenName game={game} id={id} />
+        </span>
+      ))}
+    </>
+  );
+}
+
+function Terms({ game, named }: Props & { named: Named }) {
+  if (!named.needed) return <>no guardians</>;
+  return (
+    <>
+      <Names game={game} citizens={named.citizens} /> as guardians: {named.needed} can add a key after{" "}
+      {ticksInWords(game, named.delay_ticks)}
+    </>
+  );
+}
+
+function Cancel({ game }: Props) {
+  if (!isOwner(game)) return <p>This key is no owner's, so cancel it where you have one.</p>;
+  return (
+    <ActButton game={game} verb={{ type: "cancel_recovery" }}>
+      Cancel it
+    </ActButton>
+  );
+}
+
+function Approvals({ game, recovery: { key, guardians, due } }: Props & { recovery: Recovery }) {
+  return (
+    <p>
+      <Names game={game} citizens={guardians} /> approved the new key <code>{fingerprint(key)}</code>.{" "}
+      {due === null
+        ? `It needs ${game.guardianship.guard!.guardians.needed} guardians.`
+        : `It can become an owner's key ${leftUntil(game, due) ?? "after your delay"}.`}
+    </p>
+  );
+}
+
+/** That of a recovery cannot be put away, since a thief would count on that. */
+export function GuardAlerts({ game }: Props) {
+  useRequestLink(game);
+  const { guard, strangeChange: change } = game.guardianship;
+  if (guard?.recoveries.length) {
+    return (
+      <div class="alert" role="alert">
+        <b>Somebody is recovering your citizen. If that is not you, cancel it.</b>
+        {guard.recoveries.map((recovery) => (
+          <Approvals game={game} recovery={recovery} key={recovery.key} />
+        ))}
+        <Cancel game={game} />
+      </div>
+    );
+  }
+  if (!change) return null;
+  return (
+    <div class="alert" role="alert">
+      <b>Your guardians are being changed, and not from this browser.</b>
+      <p>
+        You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due) ?? "later"}.
+      </p>
+      <Cancel game={game} />
+      <button class="button" onClick={() => game.guardianship.noteWanted(change.to)}>
+        That was me
+      </button>
+    </div>
+  );
+}
+
+export function GuardiansSection({ game }: Props) {
+  const count = game.guardianship.guard?.guardians.citizens.length;
+  return (
+    <>
+      <h3>If you lose every key</h3>
+      <p class="quiet">
+        Guardians are friends who can give you a new key. {count === 0 && "You have none."}
+        {Boolean(count) && `You have ${count}.`}
+      </p>
+      <button class="button" disabled={!game.me} onClick={() => game.show("guardians")}>
+        Guardians
+      </button>
+    </>
+  );
+}
+
+export function Guardians({ game }: Props) {
+  const [hasCome, setCome] = useState(false);
+  const round = hasCome || Math.floor(game.now / 10);
+  const { found, trouble } = useLookup("upgrades", round, () => game.checker.call("upgrades", game.now - 1));
+  if (!found) return <Waiting trouble={trouble} />;
+  if (found.value < UPGRADE) return <p>This world gets guardians once all its witnesses run a newer build.</p>;
+  if (!hasCome) setCome(true);
+  if (game.guardianship.offered) return <Approve game={game} key={game.guardianship.offered} />;
+  const { guardians, change } = game.guardianship.guard!;
+  return (
+    <>
+      <p>
+        You have <Terms game={game} named={guardians} />.
+      </p>
+      {change && (
+        <div class="trial">
+          <p>
+            You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due) ?? "later"}.
+          </p>
+          <Cancel game={game} />
+        </div>
+      )}
+      <p class="quiet">
+        Write down your number, <b>{game.saved.citizen}</b>: a recovery begins with it. Guardians who agree can take your
+        citizen if you stay away for the whole delay. They cannot help against a thief who has an owner's key.
+      </p>
+      {isOwner(game) && <Choose game={game} now={change?.to ?? guardians} />}
+      <Approve game={game} />
+    </>
+  );
+}
+
+/** `now` is what the citizen has, or is about to. */
+function Choose({ game, now }: Props & { now: Named }) {
+  const delays = delaysOf(game.record);
+  const [citizens, setCitizens] = useState(now.citizens);
+  const [chosenCount, setCount] = useState(now.needed || null);
+  const [delay_ticks, setDelay] = useState(now.delay_ticks || delays.usual);
+  const [trouble, setTrouble] = useState<string | null>(null);
+  const needed = Math.min(chosenCount ?? Math.floor(citizens.length / 2) + 1, citizens.length);
+  const wanted = citizens.length ? { citizens, needed, delay_ticks } : NO_GUARDIANS;
+  const choices = new Set([delays.min, ...[1, 3, 7, 14, 30].map((days) => (days * delays.usual) / 3), delay_ticks]);
+
+  const add = async (id: number) => {
+    if (id === game.saved.citizen) throw new Error("You cannot be your own guardian.");
+    const { value } = await game.checker.call("entity", id, game.now - 1);
+    if (value?.type !== "citizen") throw new Error(`There is no citizen ${id}.`);
+    if (id < game.record.world.citizens) throw new Error(`Anybody can act as citizen ${id}, who is a founding bot.`);
+    if (!canGuard(id, value, game.record))
+      throw new Error(`Citizen ${id} must first earn something, such as a piece of wood, or its number could lapse.`);
+    setCitizens((old) => [...new Set([...old, id])].slice(0, GUARDIANS_MAX).sort((one, other) => one - other));
+    setCount(null);
+  };
+  const verb = { type: "name_guardians", ...wanted } as const;
+  return (
+    <>
+      <h3>Choose your guardians</h3>
+      <ul class="rows">
+        {citizens.map((id) => (
+          <li key={id} aria-label={`Guardian ${id}`}>
+            <div>
+              <CitizenName game={game} id={id} />
+            </div>
+            <button class="button plain" onClick={() => setCitizens(citizens.filter((other) => other !== id))}>
+              Remove
+            </button>
+          </li>
+        ))}
+      </ul>
+      {citizens.length < GUARDIANS_MAX && (
+        <NumberField
+          label="A friend's citizen number"
+          button="Add"
+          take={(id) => (setTrouble(null), add(id).catch((error: Error) => setTrouble(error.message)))}
+        />
+      )}
+      {trouble && <p class="error">{trouble}</p>}
+      {citizens.length > 0 && (
+        <div class="row">
+          <label class="field">
+            How many must agree
+            <select value={needed} onChange={(event) => setCount(Number(event.currentTarget.value))}>
+              {citizens.map((_, place) => (
+                <option value={place + 1}>
+                  {place + 1} of {citizens.length}
+                </option>
+              ))}
+            </select>
+          </label>
+          <label class="field">
+            Your time to cancel
+            <select value={delay_ticks} onChange={(event) => setDelay(Number(event.currentTarget.value))}>
+              {[...choices].map((ticks) => (
+                <option value={ticks}>{ticksInWords(game, ticks)}</option>
+              ))}
+            </select>
+          </label>
+        </div>
+      )}
+      <OnceButton
+        disabled={JSON.stringify(wanted) === JSON.stringify(now)}
+        isPending={() => game.deeds.isPending(verb)}
+        act={() => (game.guardianship.noteWanted(wanted), game.act(verb))}
+      >
+        {citizens.length || !now.needed ? "Name these guardians" : "Have no guardians"}
+      </OnceButton>
+    </>
+  );
+}

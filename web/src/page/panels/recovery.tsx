@@ -1,0 +1,229 @@
+// The two ends of a recovery: whoever has lost a citizen asks, and a guardian approves.
+
+import { useEffect, useRef, useState } from "preact/hooks";
+import { fingerprint, isRecoverable, liveKey, readRequest, requestFor, type Hex } from "../../client/index.ts";
+import type { Game } from "../game.ts";
+import type { Kept } from "../keyring.ts";
+import { permanent } from "../links.ts";
+import { ActButton, useLookup, Waiting, type Props } from "./parts.tsx";
+import { Copy } from "./share.tsx";
+
+const UNITS = [
+  [86_400, "day"],
+  [3_600, "hour"],
+  [60, "minute"],
+] as const;
+
+export function ticksInWords(game: Game, ticks: number): string {
+  const seconds = (ticks * game.record.tick_ms) / 1000;
+  // Two of a unit at least, unless that is exact, so that rounding misleads little.
+  const isApt = ([length]: (typeof UNITS)[number]) => seconds >= 2 * length || Math.round(seconds) === length;
+  const [length, unit] = UNITS.find(isApt) ?? [1, "second"];
+  return Math.round(seconds / length).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" });
+}
+
+/** Names are not unique, so the number is always shown too. */
+export function CitizenName({ game, id }: Props & { id: number }) {
+  const record = useLookup(`${id}`, null, () => game.checker.call("entity", id, 0)).found?.value;
+  return record?.type === "citizen" ? (
+    <>
+      <bdi>{record.name}</bdi> (citizen {id})
+    </>
+  ) : (
+    <>citizen {id}</>
+  );
+}
+
+export function NumberField({ label, button, take }: { label: string; button: string; take(id: number): unknown }) {
+  const [text, setText] = useState("");
+  const isValid = /^\d{1,8}$/.test(text.trim()) && Number(text) < 2 ** 24;
+  const submit = (event: Event) => {
+    event.preventDefault();
+    if (isValid) (take(Number(text)), setText(""));
+  };
+  return (
+    <form class="row" onSubmit={submit}>
+      <input
+        aria-label={label}
+        placeholder={label}
+        inputMode="numeric"
+        value={text}
+        onInput={(event) => setText(event.currentTarget.value)}
+      />
+      <button class="button" disabled={!isValid}>
+        {button}
+      </button>
+    </form>
+  );
+}
+
+/** Opens the panel on a request that came in the page's address, as soon as a citizen is played. */
+export function useRequestLink(game: Game): void {
+  const isPlaying = Boolean(game.me);
+  useEffect(() => {
+    const follow = () => {
+      if (!isPlaying || !readRequest(location.hash)) return;
+      game.guardianship.offered = location.hash.slice(1);
+      history.replaceState(null, "", location.pathname + location.search);
+      game.show("guardians");
+    };
+    follow();
+    addEventListener("hashchange", follow);
+    return () => removeEventListener("hashchange", follow);
+  }, [isPlaying]);
+  useEffect(() => {
+    if (game.panel !== "guardians") game.guardianship.offered = undefined;
+  }, [game.panel]);
+}
+
+/** Looks again every few ticks. */
+function useGuard(game: Game, ward: number) {
+  const round = Math.floor(game.now / Math.min(game.guardianship.lookTicks, 5));
+  return useLookup(`${ward}`, round, () => game.checker.call("guard", ward, game.now - 1));
+}
+
+export function Approve({ game }: Props) {
+  const [text, setText] = useState(game.guardianship.offered ?? "");
+  const request = readRequest(text);
+  return (
+    <>
+      <h3>Help a friend who has lost their keys</h3>
+      <input
+        aria-label="Your friend's request"
+        placeholder="Paste your friend's request"
+        value={text}
+        onInput={(event) => setText(event.currentTarget.value)}
+      />
+      {text.trim() && !request && <p class="error">That is not a whole request. One begins with “recover-”.</p>}
+      {request && <Approval game={game} ward={request.ward} newKey={request.key} key={text} />}
+    </>
+  );
+}
+
+function Approval({ game, ward, newKey: key }: Props & { ward: number; newKey: Hex }) {
+  const { found, trouble } = useGuard(game, ward);
+  const [hasSpoken, setSpoken] = useState(false);
+  if (!found) return <Waiting trouble={trouble} />;
+  const [me, who] = [game.saved.citizen!, <CitizenName game={game} id={ward} />];
+  const { guardians, change, recoveries, citizen } = found;
+  const given = recoveries.find((it) => it.guardians.includes(me));
+  if (liveKey(citizen, key)?.owner) return <p>That key is an owner's key of {who} already.</p>;
+  if (![...guardians.citizens, ...(change?.to.citizens ?? [])].includes(me))
+    return <p class="error">You are not a guardian of {who}.</p>;
+  if (change) return <p>{who} is changing guardians. Nobody can approve until that is done.</p>;
+  if (!liveKey(game.me!, game.publicKey!)?.owner) return <p class="error">Only an owner's key of yours can approve.</p>;
+  if (given?.key === key) {
+    return (
+      <div class="trial">
+        <p role="status">
+          You have approved this key for {who}. So far {given.guardians.length} of the {guardians.needed} needed have.
+        </p>
+        <ActButton game={game} verb={{ type: "withdraw_approval", ward }} isPlain>
+          Take it back
+        </ActButton>
+      </div>
+    );
+  }
+  return (
+    <div class="trial sign-in">
+      <p>
+        This gives {who} to whoever made the request, and <b>anybody can make one</b>. Call your friend, and have them
+        read out these characters from their own screen: <code>{fingerprint(key)}</code>
+      </p>
+      {given && <p class="error">You have approved another key for them. This one would take its place.</p>}
+      <label class="tick-box">
+        <input type="checkbox" checked={hasSpoken} onChange={(event) => setSpoken(event.currentTarget.checked)} />I have
+        spoken to my friend, and the characters match
+      </label>
+      <ActButton game={game} verb={{ type: "approve_recovery", ward, key }} disabled={!hasSpoken}>
+        Approve
+      </ActButton>
+    </div>
+  );
+}
+
+export function AskGuardians({ game, check }: Props & { check(work: Promise<unknown>): void }) {
+  const [isOpen, setOpen] = useState(false);
+  const ask = (citizen: number) => check(game.guardianship.request(citizen).then(() => setOpen(false)));
+  return (
+    <>
+      {game.guardianship.requests.map((kept) => (
+        <Request game={game} kept={kept} key={kept.public} />
+      ))}
+      {isOpen ? (
+        <NumberField label="Your citizen's number" button="Ask" take={ask} />
+      ) : (
+        <button class="link" onClick={() => setOpen(true)}>
+          Ask my guardians
+        </button>
+      )}
+    </>
+  );
+}
+
+function Request({ game, kept }: Props & { kept: Kept }) {
+  const { found, trouble } = useGuard(game, kept.citizen);
+  const isDue = Boolean(found && isRecoverable(found, kept.public));
+  const isClaiming = useRef(false);
+  const claim = () => {
+    if (isClaiming.current) return;
+    isClaiming.current = true;
+    void game.guardianship
+      .claim(kept)
+      .catch((error) => game.complain(error))
+      .finally(() => (isClaiming.current = false));
+  };
+  const forget = () => {
+    if (confirm("Forget this request? Approvals of it are then of no use to you."))
+      void game.keys.keyring.forget(kept).then(
+        () => game.changed(),
+        (error) => game.complain(error),
+      );
+  };
+  const request = requestFor(kept.citizen, kept.public);
+  const recovery = found?.recoveries.find(({ key }) => key === kept.public);
+  const left = (due: number) => ticksInWords(game, due - found!.open);
+  return (
+    <section class="trial sign-in" aria-label="Your request">
+      <p>
+        Recovering <CitizenName game={game} id={kept.citizen} />
+      </p>
+      {!found && <Waiting trouble={trouble} />}
+      {found && !isDue && (
+        <>
+          <p role="status">
+            <b>
+              {found.change
+                ? `New guardians take over in about ${left(found.change.due)}. Ask them then.`
+                : recovery?.due
+                  ? `Approved. Come back to this browser in about ${left(recovery.due)}.`
+                  : `${recovery?.guardians.length ?? 0} of ${found.guardians.needed} guardians have approved.`}
+            </b>
+          </p>
+          <p class="quiet">
+            Send the link to{" "}
+            {(found.change?.to ?? found.guardians).citizens.map((id, place) => (
+              <span key={id}>
+                {place > 0 && ", "}
+                <CitizenName game={game} id={id} />
+              </span>
+            ))}
+            . Then call them, and read out <code>{fingerprint(kept.public)}</code>. The new key is only in this browser,
+            so do not clear its data.
+          </p>
+          <div class="row">
+            <Copy label="Copy request" text={permanent(game, `#${request}`)} />
+            <button class="link" onClick={forget}>
+              Give up
+            </button>
+          </div>
+        </>
+      )}
+      {isDue && (
+        <button class="button" onClick={claim}>
+          Take my citizen back
+        </button>
+      )}
+    </section>
+  );
+}
