@@ -78,8 +78,9 @@ async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_t
     let asked: Value = run(recover).await.unwrap().parse().unwrap();
     let approve = async |request: &str| {
         let script = format!("REQUEST={request}\n{}", step("approve"));
-        let as_one = |name| format!("export HOLLOWMERE_CITIZEN={name}.json\n{script}");
-        let (one, other) = tokio::join!(run(&as_one("bram")), run(&as_one("cora")));
+        let [one, other] =
+            ["bram", "cora"].map(|name| format!("export HOLLOWMERE_CITIZEN={name}.json\n{script}"));
+        let (one, other) = tokio::join!(run(&one), run(&other));
         assert!(one.unwrap().contains("keys_changed") && other.unwrap().contains("keys_changed"));
     };
     approve(asked["request"].as_str().unwrap()).await;
