@@ -74,7 +74,7 @@ export async function recover<G extends Types, C extends GameClient<G>>(
   key: Key,
   { onProgress, signal, ...options }: RecoverOptions<G> = {},
 ): Promise<C> {
-  for (let guarded: Guarded<G> | null = await lookUpGuard(world, id); ; ) {
+  for (let guarded: Guarded<G> | null = await lookUpGuard(world, id); ;) {
     let ticks = LOOK_TICKS_MAX;
     if (guarded) {
       onProgress?.(guarded);

@@ -8,6 +8,8 @@ import { read } from "./storage.ts";
 export class Guardianship {
   /** The world's count of open ticks. Null until a delay has made us look. */
   open: number | null = null;
+  /** A friend's request that came in the page's address. */
+  offered: string | undefined;
   #lookAt = 0;
   #hasFailed = false;
 
@@ -27,6 +29,7 @@ export class Guardianship {
     this.#lookAt = tick + this.lookTicks;
     const proved = await this.game.checker.call("openTicks", tick - 1).catch(() => null);
     if (proved) this.open = Math.max(this.open ?? 0, proved.value);
+    if (this.guard?.change === null) localStorage.removeItem(this.#wantedName);
     this.#hasFailed = !proved;
     this.game.changed();
   }

@@ -139,7 +139,8 @@ export class KeyChanges {
 
   /** A new key whose announcement is proved to have come to nothing, or a lent one that was revoked. */
   async #forgetUnused({ citizen, verb, fate, isLookedUp }: Deed): Promise<void> {
-    const kept = "key" in verb && this.keyring.of(citizen).find((it) => it.public === verb.key);
+    // The key in an approval is whatever a stranger wrote into its request.
+    const kept = "key" in verb && !("ward" in verb) && this.keyring.of(citizen).find((it) => it.public === verb.key);
     if (!kept || kept.public === this.game.publicKey) return;
     const isDone = fate!.outcome?.type === "keys_changed";
     if (!isLookedUp) {

@@ -20,6 +20,8 @@ export interface Kept {
   safeUntil?: number;
   /** Made for another device, and kept only so that its link can be shown again. This page does not play with it. */
   isLent?: boolean;
+  /** Made for guardians to approve. It counts as lent until it is an owner's. */
+  isRequested?: boolean;
   /** Made to replace another key, by an action that may apply up to this tick. 0 once a record has ended that wait. */
   awaitedUntil?: number;
   /** A record has shown that it cannot act. It is kept all the same, but the page does not offer to play with it. */

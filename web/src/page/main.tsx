@@ -8,6 +8,7 @@ import "./style/base.css";
 import "./style/map.css";
 import "./style/hud.css";
 import "./style/panels.css";
+import "./style/guardians.css";
 import "./style/phone.css";
 
 const root = document.getElementById("app")!;

@@ -170,10 +170,20 @@ export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
 export const fateInWords = (fate: Fate): string =>
   fate.type === "applied" ? outcomeInWords(fate.outcome) : `Not done: ${rejectionInWords(fate)}`;
 
+/** The verbs of recovery share their outcomes with changes of keys. Each has its words for success and for failure. */
+const RECOVERY: Partial<Record<Verb["type"], [string, string]>> = {
+  name_guardians: ["Named your guardians", "Those guardians cannot be named"],
+  approve_recovery: ["Approved the new key", "That key cannot be approved now"],
+  withdraw_approval: ["Took the approval back", "There was no approval to take back"],
+  cancel_recovery: ["Cancelled it", "Nothing was left to cancel. Check your keys and your guardians"],
+};
+
+const recoveryInWords = ({ type }: Verb, outcome: Outcome) => RECOVERY[type]?.[outcome.type === "failed" ? 1 : 0];
+
 /** An outcome says what was asked for, and a rejection does not. */
 export function deedInWords({ verb, fate, isKeyRevoked }: Deed): string {
   if (!fate) return verbInWords(verb);
-  if (fate.type === "applied") return outcomeInWords(fate.outcome);
+  if (fate.type === "applied") return recoveryInWords(verb, fate.outcome) ?? outcomeInWords(fate.outcome);
   return notDoneInWords(verb, rejectionInWords(fate, isKeyRevoked));
 }
 

@@ -30,7 +30,13 @@ export const Clock = b.struct({
   beats: b.list(b.u64),
 });
 
-const VERB_TAGS = { name_guardians: 2, approve_recovery: 3, withdraw_approval: 4, cancel_recovery: 5, claim_recovery: 6 };
+const VERB_TAGS = {
+  name_guardians: 2,
+  approve_recovery: 3,
+  withdraw_approval: 4,
+  cancel_recovery: 5,
+  claim_recovery: 6,
+};
 const Tagged = b.union(
   {
     name_guardians: guardians,

@@ -13,6 +13,7 @@ import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Folded } from "./folded.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
+import { Guardians } from "./guardians.tsx";
 import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
 import { Keys, SignIn } from "./keys.tsx";
 import { Market } from "./market.tsx";
@@ -36,6 +37,7 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   person: { label: "Citizen", Body: Person },
   folded: { label: "Folded lines", Body: Folded },
   keys: { label: "Keys", Body: Keys },
+  guardians: { label: "Guardians", Body: Guardians },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };
 const DOCK = ["bag", "craft", "skills", "market", "bank", "build", "travel", "proofs", "keys"] satisfies (Panel &
@@ -134,7 +136,7 @@ function Dock({ game }: Props) {
 
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
-  const [hasAsked, setBack] = useState(game.formerCitizens.length > 0);
+  const [hasAsked, setBack] = useState(game.formerCitizens.length + game.guardianship.requests.length > 0);
   const isBack = hasAsked || Boolean(game.offeredCode);
   const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const isValid = isValidText(plainText(name), NAME_BYTES_MAX);

@@ -67,7 +67,7 @@ export function GuardAlerts({ game }: Props) {
   const { guard, strangeChange: change } = game.guardianship;
   if (guard?.recoveries.length) {
     return (
-      <div class="alert" role="alert">
+      <div class="alert guard">
         <b>Somebody is recovering your citizen. If that is not you, cancel it.</b>
         {guard.recoveries.map((recovery) => (
           <Approvals game={game} recovery={recovery} key={recovery.key} />
@@ -78,7 +78,7 @@ export function GuardAlerts({ game }: Props) {
   }
   if (!change) return null;
   return (
-    <div class="alert" role="alert">
+    <div class="alert guard">
       <b>Your guardians are being changed, and not from this browser.</b>
       <p>
         You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due) ?? "later"}.
@@ -130,8 +130,8 @@ export function Guardians({ game }: Props) {
         </div>
       )}
       <p class="quiet">
-        Write down your number, <b>{game.saved.citizen}</b>: a recovery begins with it. Guardians who agree can take your
-        citizen if you stay away for the whole delay. They cannot help against a thief who has an owner's key.
+        Write down your number, <b>{game.saved.citizen}</b>: a recovery begins with it. Guardians who agree can take
+        your citizen if you stay away for the whole delay. They cannot help against a thief who has an owner's key.
       </p>
       {isOwner(game) && <Choose game={game} now={change?.to ?? guardians} />}
       <Approve game={game} />

@@ -7,8 +7,10 @@ import { useRef, useState } from "preact/hooks";
 import type { Hex } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { short } from "../words.ts";
+import { GuardiansSection } from "./guardians.tsx";
 import { ActButton, download, OnceButton, type Props } from "./parts.tsx";
 import { PasskeySection, PasskeySignIn } from "./passkeys.tsx";
+import { AskGuardians } from "./recovery.tsx";
 import { Copy, QrCode } from "./share.tsx";
 
 const SECRET = /^[0-9a-f]{64}$/;
@@ -85,6 +87,7 @@ export function SignIn({ game }: Props) {
         </p>
       )}
       <ImportKey game={game} check={check} />
+      {!game.offeredCode && <AskGuardians game={game} check={check} />}
       {game.formerCitizens.map((citizen) => (
         <button class="link" onClick={() => check(game.returnTo(citizen))}>
           Play as citizen {citizen}
@@ -204,6 +207,7 @@ export function Keys({ game }: Props) {
       </div>
       {isReplacingKey && <p class="quiet">Your key is being replaced. You can save it once a tick has settled that.</p>}
       <PasskeySection game={game} isOwner={isOwner} />
+      <GuardiansSection game={game} />
       <h3>Play on a phone, or somewhere else</h3>
       <p class="quiet">
         A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys. It

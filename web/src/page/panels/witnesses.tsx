@@ -6,6 +6,7 @@ import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
 import { duration, figure } from "../words.ts";
 import type { Props } from "./parts.tsx";
+import { GuardAlerts } from "./guardians.tsx";
 import { Turnout } from "./turnout.tsx";
 
 const HEALTH: Record<Health, string> = {
@@ -87,6 +88,7 @@ export function Alerts({ game }: Props) {
   );
   return (
     <div class="alerts" role="alert">
+      <GuardAlerts game={game} />
       {game.placeInLine && (
         <p class="alert mild">
           <b>
