@@ -4,7 +4,7 @@ use hollowmere_lab::{
     sim::{self, Judged, NextBuild, Played},
     workload::Workload,
 };
-use hollowmere_protocol::Inputs;
+use hollowmere_protocol::{Inputs, account::AccountOutcome, recovery::RecoveryVerb};
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, ExecuteError, Executor, Origin, Threads};
 use hollowmere_testing::first_world;
@@ -77,4 +77,26 @@ fn a_dead_seat_holds_an_upgrade_up_until_its_successor_has_pledged() {
     let seated_s = (seated_ms - played.plan.start_ms) / 1000;
     let at_s = stops_at_s(&played);
     assert!(at_s.is_some_and(|at_s| (seated_s..seated_s + 10).contains(&at_s)), "{at_s:?}");
+}
+
+#[test]
+fn hostile_verbs_of_recovery_change_nothing() {
+    let workload = "name = 'usurpers'\nseed = 1
+        world = { witnesses = 4, citizens = 60, entities = 400, state_mb = 0 }
+        network = { round_trip_ms = 200 }
+        phase = [{ for_s = 30, measured = true, online = 20, actions_per_s = 10, hostile = { recovery = 100 } }]
+        fault = [{ at_s = 15, for_s = 2, do = 'kill', who = { ids = [1] } }]
+        [simulator]
+        sharing_nothing = 1
+        is_newly_founded = false";
+    let workload: Workload = workload.parse().unwrap();
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let Judged { failures, report, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+    let all = played.history.iter().flat_map(|record| record.inputs.iter().zip(&record.outcomes));
+    let own = all.filter(|(action, _)| RecoveryVerb::decode(&action.verb).is_some());
+    let outcomes = Vec::from_iter(own.filter_map(|(_, it)| AccountOutcome::decode(it.as_ref()?)));
+    let count = |outcome| outcomes.iter().filter(|&&it| it == outcome).count();
+    assert_eq!(count(AccountOutcome::KeysChanged), 0);
+    assert!(count(AccountOutcome::BadKey) > 10 && count(AccountOutcome::NoSuchKey) > 50);
 }

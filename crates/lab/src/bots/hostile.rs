@@ -9,6 +9,8 @@ use hollowmere_protocol::{
     Action, Founding, Tick, WitnessId,
     api::{self, Follow, Hello, Reply, Request},
     decode, encode,
+    keys::SecretKey,
+    recovery::{Guardians, RecoveryVerb, Timing},
 };
 use hollowmere_rules::{Verb, play};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance, seq::IndexedRandom};
@@ -56,7 +58,7 @@ enum State {
 }
 
 /// Each kind, with how many beats it takes for each honest action.
-pub fn rates(hostile: &Hostile) -> [(Kind, f64); 7] {
+pub fn rates(hostile: &Hostile) -> [(Kind, f64); 8] {
     [
         (Kind::Duplicate, hostile.duplicate),
         (Kind::Replay, hostile.replay),
@@ -65,6 +67,7 @@ pub fn rates(hostile: &Hostile) -> [(Kind, f64); 7] {
         (Kind::Malformed, hostile.malformed),
         (Kind::Expired, hostile.expired),
         (Kind::Spam, hostile.spam / SPAM_BURST as f64),
+        (Kind::Recovery, hostile.recovery),
     ]
     .map(|(kind, percent)| (kind, percent / 100.0))
 }
@@ -207,6 +210,28 @@ impl Attacker {
         }
     }
 
+    /// Tries to take the bot with a stranger's key, or has the bot meddle with another's recovery.
+    pub fn usurp(&mut self, bot: &mut Bot, due: Due, out: &mut Output) {
+        let stranger = SecretKey::from_seed(&self.chance.random());
+        let ward = self.chance.random_range(0..self.founding.world.citizen_slots);
+        let delay_ticks = Timing::of(&self.founding).delay_ticks_min;
+        let verb = match self.chance.random_range(0..5) {
+            0 => RecoveryVerb::NameGuardians(Guardians::new(vec![ward], 1, delay_ticks)),
+            1 => RecoveryVerb::ApproveRecovery { ward, key: stranger.public() },
+            2 => RecoveryVerb::WithdrawApproval { ward },
+            3 => RecoveryVerb::CancelRecovery,
+            _ => {
+                let seen = bot.client.seen().map_or(Tick(0), |seen| seen.tick());
+                let (expiry, verb) = (seen + 20, RecoveryVerb::ClaimRecovery.encode().into());
+                let (citizen, number) = (bot.citizen, bot.next_sequence);
+                let claim = Action::sign(&self.founding, &stranger, citizen, number, expiry, verb);
+                // The checker lets no forgery apply.
+                return self.submit_for(bot, claim, Kind::Forged, due, out);
+            }
+        };
+        bot.act(&Encoded(verb.encode()), Kind::Recovery, due, out);
+    }
+
     fn babble(&mut self) -> Verb {
         Verb::Say { text: format!("{:x}", self.chance.random::<u64>()) }
     }
@@ -266,5 +291,14 @@ impl Attacker {
 impl Pipe {
     fn link(&self) -> Link {
         Link { owner: OWNER, number: self.number }
+    }
+}
+
+/// A verb's bytes as they are.
+struct Encoded(Vec<u8>);
+
+impl borsh::BorshSerialize for Encoded {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.0)
     }
 }

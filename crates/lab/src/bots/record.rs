@@ -131,6 +131,8 @@ pub enum Kind {
     Malformed,
     Expired,
     Spam,
+    /// A verb of recovery that its sender has no right to.
+    Recovery,
 }
 
 impl Tag {

@@ -65,7 +65,9 @@ impl Troupe {
         let suits = |bot: &Bot| match kind {
             Kind::Spam => bot.role == Role::Spammer,
             // One more than an honest bot's two stays within the allowance.
-            Kind::Equivocate => bot.has_room(tick + 1) && bot.equivocated_in != Some(tick),
+            Kind::Equivocate | Kind::Recovery => {
+                bot.has_room(tick + 1) && bot.equivocated_in != Some(tick)
+            }
             _ => true,
         };
         let Some(number) = self.draw_bot(0.0, |bot| bot.is_ready() && suits(bot)) else { return };
@@ -75,6 +77,11 @@ impl Troupe {
             Kind::Equivocate => {
                 bot.equivocated_in = Some(tick);
                 self.attacker.equivocate(bot, due, &mut self.out);
+                self.pump(number);
+            }
+            Kind::Recovery => {
+                bot.equivocated_in = Some(tick);
+                self.attacker.usurp(bot, due, &mut self.out);
                 self.pump(number);
             }
             _ => self.attacker.spoil(bot, kind, due, &mut self.out),
