@@ -61,6 +61,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [walking](walking.md) | How does a key get an answer at once, when the citizen moves only with a tick? |
 | [folding-floods](folding-floods.md) | How does a conversation stay readable beside a spam script? |
 | [passkeys](passkeys.md) | How does a citizen outlive its browser? |
+| [guardians](guardians.md) | How do friends bring a citizen back, with a delay that no halt uses up and no byte that an older client refuses? |
 | [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
 | [what-the-page-stores](what-the-page-stores.md) | Which world may a link choose, and what outlives a reload or a full storage? |
 | [python-client](python-client.md) | How small can a client be that still verifies everything? |

@@ -1,4 +1,4 @@
-"""Recovery by guardians (docs/reference/recovery.md). Send a verb with `client.act(verb.encode())`."""
+"""Recovery by guardians (docs/reference/guardians.md). Send a verb with `client.act(verb.encode())`."""
 
 import asyncio
 import re

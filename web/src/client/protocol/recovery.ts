@@ -1,4 +1,4 @@
-// Recovery by guardians: its verbs, and what an account stores of it (docs/reference/recovery.md).
+// Recovery by guardians: its verbs, and what an account stores of it (docs/reference/guardians.md).
 
 import * as b from "../borsh.ts";
 import type { FoundingRecord } from "./layouts.ts";
