@@ -26,7 +26,8 @@ impl Bench {
     fn tick(&mut self, name: &str, verb: impl Fn(EntityId) -> Vec<u8>) {
         let tick = self.header.tick.0 + 1;
         let deed = |citizen| {
-            let key = Account::of_record(&self.world.record(citizen).unwrap()).unwrap().keys[0].public;
+            let key =
+                Account::of_record(&self.world.record(citizen).unwrap()).unwrap().keys[0].public;
             Deed { citizen, key, sequence: tick, expiry: tick, verb: verb(citizen) }.action()
         };
         let inputs = Inputs::new((0..COUNT).map(deed).collect());
@@ -47,8 +48,8 @@ impl Bench {
 fn main() {
     let threads = std::env::args().nth(1).map_or(1, |count| count.parse().unwrap());
     let params = WorldParams::derive(1, COUNT, 2 * COUNT, 0);
-    let upgrades =
-        (0..Upgrade::NEWEST.0).fold(None, |old: Option<Vec<u8>>, _| Some(record_with_next(old.as_deref(), Tick(0))));
+    let upgrades = (0..Upgrade::NEWEST.0)
+        .fold(None, |old: Option<Vec<u8>>, _| Some(record_with_next(old.as_deref(), Tick(0))));
     let world = first_world(&params).with_record(UPGRADES_ID, upgrades.unwrap());
     // The same citizens count as ones who have joined, and so can be guardians.
     let params = WorldParams { citizens: 0, entities: COUNT, ..params };
@@ -78,7 +79,8 @@ fn main() {
     });
     bench.tick("attack the next citizen", |id| Verb::Attack { creature: next(id, 1) }.encode());
     for number in 10..17 {
-        bench.tick("add a key", |_| AccountVerb::AddKey { key: key(number), owner: false }.encode());
+        bench
+            .tick("add a key", |_| AccountVerb::AddKey { key: key(number), owner: false }.encode());
     }
     bench.tick("approve, with all keys and approvals", |id| {
         RecoveryVerb::ApproveRecovery { ward: next(id, COUNT - 1), key: key(99) }.encode()

@@ -452,7 +452,8 @@ fn a_crowd_that_guards_itself_gets_the_same_result_on_any_number_of_threads() {
 fn the_vectors_are_what_the_engine_writes() {
     let (mut town, mut guards) = (Town::with(Upgrade::GUARDIANS), Vec::new());
     let mut note = |town: &Town| {
-        let (guard, record) = (town.guard(), hex::encode(town.account(WARD).record_with(&Entity::default())));
+        let (guard, record) =
+            (town.guard(), hex::encode(town.account(WARD).record_with(&Entity::default())));
         guards.push(json!({
             "record": record, "clock": hex::encode(clock::read(&town.world).record()),
             "guardians": guard.guardians, "change": guard.change, "recoveries": guard.recoveries(),
@@ -477,7 +478,8 @@ fn the_vectors_are_what_the_engine_writes() {
     ];
     assert!(verbs.iter().all(|verb| AccountVerb::decode(&verb.encode()).is_none()));
     let verbs = verbs.map(|verb| json!({ "bytes": hex::encode(verb.encode()), "verb": verb }));
-    let vectors = json!({ "request": format!("recover-{WARD}-{NEW}"), "verbs": verbs, "guards": guards });
+    let vectors =
+        json!({ "request": format!("recover-{WARD}-{NEW}"), "verbs": verbs, "guards": guards });
     let (text, path) = (format!("{vectors:#}\n"), "../../vectors/recovery.json");
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(path, &text).unwrap();
