@@ -1,47 +1,26 @@
-// Recovery by guardians, in real Chromium against real witness processes.
+// A lost browser and its guardians, in real Chromium against real witness processes.
 
-import type { BrowserContextOptions } from "playwright-core";
-import { expect, onTestFinished, test } from "vitest";
-import { claimRecovery, fingerprint, Key, lookUpGuard, readRequest, type Client } from "../src/client/index.ts";
-import { earn } from "./patron.ts";
-import { DESKTOP, PHONE, type Player } from "./player.ts";
+import { expect, test } from "vitest";
+import { fingerprint, readRequest } from "../src/client/index.ts";
+import { DEVICES, fitsTheScreen, friend } from "./guarded.ts";
+import type { Player } from "./player.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage();
-const DEVICES: [string, BrowserContextOptions][] = [
-  ["desktop", DESKTOP],
-  ["phone", PHONE],
-];
 const SHORTEST = "10 seconds";
-const WARNING = "Somebody is recovering your citizen";
-
-async function friend(name: string): Promise<Client> {
-  const bot = await stage.world.join(name);
-  onTestFinished(() => bot.close());
-  await earn(bot, { good: "wood", amount: 1 });
-  return bot;
-}
-
-const guardOf = (citizen: number) => lookUpGuard(stage.world, citizen);
-const tookOver = (citizen: number) => expect.poll(async () => (await guardOf(citizen)).guardians.needed).not.toBe(0);
 
 async function add(player: Player, citizen: number): Promise<void> {
   await player.page.getByLabel("A friend's citizen number").fill(`${citizen}`);
   await player.press("Add");
 }
 
-const fitsTheScreen = ({ page }: Player) =>
-  page.evaluate(() =>
-    [...document.querySelectorAll(".body, .welcome, .alert")].every((it) => it.scrollWidth <= it.clientWidth),
-  );
-
 test.each(DEVICES)(
   "on a %s, a player names guardians, loses the browser and gets the citizen back",
   async (name, device) => {
     const [ada, bram, cora] = await Promise.all([
       stage.enter("Ada", undefined, device),
-      friend("<b>Bram"),
-      friend("Cora"),
+      friend(stage, "<b>Bram"),
+      friend(stage, "Cora"),
     ]);
     const { citizen, secret } = await stage.keyOf(ada);
     await ada.press("Keys");
@@ -107,36 +86,3 @@ test.each(DEVICES)(
   },
 );
 
-test.each(DEVICES)(
-  "on a %s, an owner cancels a hostile recovery after a halt that outlasts the delay",
-  async (name, device) => {
-    const [ada, eve, thief] = [
-      ...(await Promise.all([stage.enter("Ada", undefined, device), friend("Eve")])),
-      new Key(),
-    ];
-    const twin = await stage.twinOf(ada);
-    const { citizen } = twin;
-    const delay_ticks = 32;
-    await twin.act({ type: "name_guardians", citizens: [eve.citizen], needed: 1, delay_ticks });
-    await ada.sees("Your guardians are being changed");
-    await ada.press("That was me");
-    await tookOver(citizen);
-
-    const approved = await eve.act({ type: "approve_recovery", ward: citizen, key: thief.public });
-    await ada.sees(WARNING);
-    await stage.halt(ada);
-    await ada.sees(fingerprint(thief.public));
-    await ada.shoot(`hostile-${name}`);
-    expect(await fitsTheScreen(ada)).toBe(true);
-    const { founded_at_ms, tick_ms } = stage.world.founding.record;
-    const overdue = approved.tick + delay_ticks + 20;
-    await expect.poll(() => (Date.now() - founded_at_ms) / tick_ms).toBeGreaterThan(overdue);
-    await stage.dev.control("heal");
-    await eve.next(({ tick }) => tick > overdue);
-    const stealing = claimRecovery(stage.world, citizen, thief);
-    await ada.press("Cancel it");
-    await ada.page.getByText(WARNING).waitFor({ state: "detached" });
-    expect(await stealing).toBe(null);
-    expect(await guardOf(citizen)).toMatchObject({ recoveries: [], guardians: { needed: 1 } });
-  },
-);

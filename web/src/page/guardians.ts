@@ -21,13 +21,13 @@ export class Guardianship {
   }
 
   /** From one look at the clock to the next. */
-  get lookTicks(): number {
+  get #lookTicks(): number {
     return Math.min(Math.ceil(delaysOf(this.game.record).min / 8), 40);
   }
 
   async #look(tick: number): Promise<void> {
-    this.#lookAt = tick + this.lookTicks;
-    const proved = await this.game.checker.call("openTicks", tick - 1).catch(() => null);
+    this.#lookAt = tick + this.#lookTicks;
+    const proved = await this.game.checker.call("openTicks", 0).catch(() => null);
     if (proved) this.open = Math.max(this.open ?? 0, proved.value);
     if (this.guard?.change === null) localStorage.removeItem(this.#wantedName);
     this.#hasFailed = !proved;
@@ -63,13 +63,14 @@ export class Guardianship {
   async request(citizen: number): Promise<void> {
     const { game } = this;
     if (this.requests.some((kept) => kept.citizen === citizen)) return;
-    const { guardians, change, citizen: record } = await game.checker.call("guard", citizen, game.now);
+    const { guardians, change, citizen: record } = await game.checker.call("guard", citizen, 0);
     if (!(change?.to ?? guardians).needed)
       throw new Error(`Citizen ${citizen} has no guardians, so nobody can recover it. Is that the right number?`);
     const safeUntil = safeUntilOf(record, game.record.world.citizen_slots);
     const key: { secret: Hex; public: Hex } = await game.checker.call("newKey");
     await game.keys.keyring.keep({ ...key, citizen, safeUntil, isLent: true, isRequested: true });
     void navigator.storage?.persist().catch(() => {});
+    game.trouble = null;
     game.changed();
   }
 

@@ -110,7 +110,7 @@ export function GuardiansSection({ game }: Props) {
 export function Guardians({ game }: Props) {
   const [hasCome, setCome] = useState(false);
   const round = hasCome || Math.floor(game.now / 10);
-  const { found, trouble } = useLookup("upgrades", round, () => game.checker.call("upgrades", game.now - 1));
+  const { found, trouble } = useLookup("upgrades", round, () => game.checker.call("upgrades", 0));
   if (!found) return <Waiting trouble={trouble} />;
   if (found.value < UPGRADE) return <p>This world gets guardians once all its witnesses run a newer build.</p>;
   if (!hasCome) setCome(true);
@@ -152,7 +152,7 @@ function Choose({ game, now }: Props & { now: Named }) {
 
   const add = async (id: number) => {
     if (id === game.saved.citizen) throw new Error("You cannot be your own guardian.");
-    const { value } = await game.checker.call("entity", id, game.now - 1);
+    const { value } = await game.checker.call("entity", id, 0);
     if (value?.type !== "citizen") throw new Error(`There is no citizen ${id}.`);
     if (id < game.record.world.citizens) throw new Error(`Anybody can act as citizen ${id}, who is a founding bot.`);
     if (!canGuard(id, value, game.record))

@@ -8,6 +8,7 @@ import { permanent } from "../links.ts";
 import { ActButton, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Copy } from "./share.tsx";
 
+const LOOK_MS = 3_000;
 const UNITS = [
   [86_400, "day"],
   [3_600, "hour"],
@@ -76,10 +77,14 @@ export function useRequestLink(game: Game): void {
   }, [game.panel]);
 }
 
-/** Looks again every few ticks. */
+/** Looks again every few seconds. Ticks would not do, since a full world sends none to the welcome screen. */
 function useGuard(game: Game, ward: number) {
-  const round = Math.floor(game.now / Math.min(game.guardianship.lookTicks, 5));
-  return useLookup(`${ward}`, round, () => game.checker.call("guard", ward, game.now - 1));
+  const [round, setRound] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setRound((old) => old + 1), LOOK_MS);
+    return () => clearInterval(timer);
+  }, []);
+  return useLookup(`${ward}`, round, () => game.checker.call("guard", ward, 0));
 }
 
 export function Approve({ game }: Props) {
