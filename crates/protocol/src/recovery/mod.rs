@@ -1,5 +1,5 @@
 //! Recovery by guardians: enough of the citizens whom an owner has named can add an owner's key, after a
-//! delay in which any owner can cancel that. `docs/reference/recovery.md` has the rules and the bytes.
+//! delay in which any owner can cancel that. `docs/reference/guardians.md` has the rules and the bytes.
 //!
 //! All of it is kept in the ward's account, which no game can read or write, and which each of the ward's
 //! streams is sent when it changes. Whoever takes a lapsed slot gets a new account, and so no guardians.
