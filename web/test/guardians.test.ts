@@ -85,4 +85,3 @@ test.each(DEVICES)(
     await found.hears("I am back");
   },
 );
-
