@@ -20,6 +20,10 @@ test.each(DEVICES)(
     ];
     const twin = await stage.twinOf(ada);
     const { citizen } = twin;
+    // A day, in ticks.
+    await twin.act({ type: "name_guardians", citizens: [eve.citizen], needed: 1, delay_ticks: 144_000 });
+    await ada.press("Call the change off");
+    await twin.next(({ me }) => me?.keys.length === 1);
     const delay_ticks = 32;
     await twin.act({ type: "name_guardians", citizens: [eve.citizen], needed: 1, delay_ticks });
     await ada.sees("Your guardians are being changed");

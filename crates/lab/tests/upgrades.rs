@@ -88,7 +88,8 @@ fn hostile_verbs_of_recovery_change_nothing() {
         fault = [{ at_s = 15, for_s = 2, do = 'kill', who = { ids = [1] } }]
         [simulator]
         sharing_nothing = 1
-        is_newly_founded = false";
+        # So the seats pledge to this build's upgrades, and none ever has the next.
+        next_build_from_s = 1000";
     let workload: Workload = workload.parse().unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
     let Judged { failures, report, .. } = sim::judge(&played).unwrap();

@@ -12,7 +12,7 @@ use crate::{
     api::Reason,
     decode, decode_first, encode,
     keys::PublicKey,
-    recovery::{Moment, RecoveryVerb},
+    recovery::{Guard, Moment, RecoveryVerb},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Entity;
@@ -382,6 +382,7 @@ impl Account {
     fn revoke(&mut self, signer: &PublicKey, public: &PublicKey, tick: Tick) -> Change {
         let place = self.check_revoke(signer, public)?;
         self.keys[place].revoked_at = Some(tick);
+        Guard::forget_key(self, public);
         Ok(())
     }
 

@@ -284,7 +284,7 @@ fn any_owner_cancels_up_to_the_claim_though_a_guest_spends_the_allowance() {
 }
 
 #[test]
-fn a_change_of_guardians_waits_for_the_delay_in_force_and_can_be_cancelled() {
+fn a_change_of_guardians_waits_for_the_delay_in_force_and_can_be_called_off() {
     let mut town = Town::with(Upgrade::GUARDIANS);
     town.earn(WARD);
     assert_eq!(town.own(WARD, naming(&FRIENDS, 2, 2 * DELAY)), KeysChanged);
@@ -297,13 +297,13 @@ fn a_change_of_guardians_waits_for_the_delay_in_force_and_can_be_cancelled() {
     assert_eq!(town.own(WARD, hostile.clone()), KeysChanged);
     town.wait_out();
     assert_eq!(town.approve(STRANGER, OTHER), NoSuchKey);
-    assert_eq!([(); 2].map(|()| town.own(WARD, CancelRecovery)), [KeysChanged, NoSuchKey]);
+    assert_eq!(town.own(WARD, naming(&FRIENDS, 2, 2 * DELAY)), KeysChanged);
+    assert_eq!(town.guard().change, None);
     town.wait_out();
     assert_eq!(town.guard().guardians.citizens, FRIENDS);
 
     town.own(WARD, hostile);
     (0..2).for_each(|_| town.wait_out());
-    assert_eq!(town.own(WARD, CancelRecovery), NoSuchKey);
     assert_eq!([11, STRANGER].map(|id| town.approve(id, OTHER)), [NoSuchKey, KeysChanged]);
 }
 
@@ -312,10 +312,29 @@ fn guardians_who_are_being_removed_cannot_outrun_that() {
     let mut town = Town::recovering();
     town.pass(600, 0..4);
     assert_eq!(town.own(WARD, NameGuardians(Guardians::default())), KeysChanged);
+    // A cancellation that comes late must not bring them back.
+    assert_eq!(town.own(WARD, CancelRecovery), NoSuchKey);
     assert_eq!([11, 12].map(|id| town.approve(id, NEW)), [NoSuchKey; 2]);
     town.wait_out();
     assert_eq!((town.approve(11, NEW), town.guard()), (NoSuchKey, Guard::default()));
     assert!(!town.claims(NEW));
+}
+
+#[test]
+fn a_revoked_key_does_not_come_back_through_earlier_approvals() {
+    let revocations = [
+        (key_of(WARD), AccountVerb::RevokeKey { key: NEW }),
+        (NEW, AccountVerb::ReplaceKey { key: GUEST }),
+    ];
+    for (signer, verb) in revocations {
+        let mut town = Town::recovering();
+        town.approve(13, OTHER);
+        town.add_key(WARD, NEW, true);
+        town.wait_out();
+        assert_eq!(town.send(WARD, signer, verb.encode()), Some(KeysChanged));
+        assert!(!town.claims(NEW));
+        assert_eq!(town.guard().approvals.len(), 1);
+    }
 }
 
 #[test]

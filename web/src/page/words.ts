@@ -172,7 +172,7 @@ export const fateInWords = (fate: Fate): string =>
 
 /** The verbs of recovery share their outcomes with changes of keys. Each has its words for success and for failure. */
 const RECOVERY: Partial<Record<Verb["type"], [string, string]>> = {
-  name_guardians: ["Named your guardians", "Those guardians cannot be named"],
+  name_guardians: ["Your choice of guardians is saved", "Those guardians cannot be named"],
   approve_recovery: ["Approved the new key", "That key cannot be approved now"],
   withdraw_approval: ["Took the approval back", "There was no approval to take back"],
   cancel_recovery: ["Cancelled it", "Nothing was left to cancel. Check your keys and your guardians"],

@@ -2,7 +2,7 @@
 
 use super::look::entity;
 use crate::playing::Visit;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use hollowmere_client::recovery::Request;
 use hollowmere_governance::upgrades::{UPGRADES_ID, Upgrades};
 use hollowmere_protocol::{
@@ -32,6 +32,8 @@ pub enum Deed {
     },
     /// Have no guardians, after their delay.
     RemoveGuardians,
+    /// Call off a change of guardians that is still waiting.
+    KeepGuardians,
     /// As a guardian, approve a new key. First make sure, by voice or in person, who is asking.
     ApproveRecovery {
         /// What `hollowmere recover` or the page gave your ward.
@@ -39,7 +41,7 @@ pub enum Deed {
     },
     /// As a guardian, take back your approval.
     WithdrawApproval { ward: EntityId },
-    /// End every approval of a new key for your citizen, and any change of guardians that is waiting.
+    /// End every approval of a new key for your citizen.
     CancelRecovery,
 }
 
@@ -55,6 +57,12 @@ impl Deed {
                 RecoveryVerb::NameGuardians(Guardians::new(citizens.clone(), needed, ticks))
             }
             Self::RemoveGuardians => RecoveryVerb::NameGuardians(Guardians::default()),
+            Self::KeepGuardians => {
+                let (_, guard, _) = present(visit, sender.account).await?;
+                let now = named(founding, &guard.guardians);
+                ensure!(guard.change.is_some(), "no change is waiting: you have {now}");
+                RecoveryVerb::NameGuardians(guard.guardians)
+            }
             Self::ApproveRecovery { request } => request.approval(),
             Self::WithdrawApproval { ward } => RecoveryVerb::WithdrawApproval { ward },
             // No lookup may hold this up.
@@ -124,7 +132,8 @@ pub async fn warn(visit: &Visit, account: Option<&Account>) {
     let (_, guard, open) = present(visit, account).await.unwrap_or((Tick(0), stored, 0));
     let lines = waiting(&visit.founding, &guard, open);
     if !lines.is_empty() {
-        eprintln!("{}\nIf that is not your wish: hollowmere act cancel-recovery", lines.join("\n"));
+        let remedy = if guard.change.is_some() { "keep-guardians" } else { "cancel-recovery" };
+        eprintln!("{}\nIf that is not your wish: hollowmere act {remedy}", lines.join("\n"));
     }
 }
 

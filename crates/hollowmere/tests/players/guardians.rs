@@ -71,6 +71,10 @@ async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_t
         let refused = run(script).await.unwrap_err();
         assert!(refused.contains(why), "{refused}");
     }
+    let planted = run("hollowmere act name-guardians $BRAM --delay 1day; hollowmere look me").await;
+    assert!(planted.unwrap().contains("keep-guardians"));
+    run("hollowmere act keep-guardians").await.unwrap();
+    assert_eq!(look(world, ada).await["change"], Value::Null);
     assert!(run(step("name")).await.unwrap().contains("will have the guardians"));
     until(async || (look(world, ada).await["guardians"]["needed"] == 2).then_some(())).await;
 

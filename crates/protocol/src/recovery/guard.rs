@@ -161,14 +161,21 @@ impl Guard {
 
     pub(super) fn withdraw(&mut self, guardian: EntityId) -> Result<(), RecoveryError> {
         let place = self.approvals.iter().position(|it| it.guardian == guardian);
-        self.approvals.remove(place.ok_or(RecoveryError::NothingWaits)?);
+        self.approvals.remove(place.ok_or(RecoveryError::NoApproval)?);
         Ok(())
     }
 
+    /// A change stays: it may be the owner's own answer to these approvals.
     pub(super) fn cancel(&mut self) -> Result<(), RecoveryError> {
-        let waits = self.change.take().is_some() || !self.approvals.is_empty();
-        self.approvals.clear();
-        if waits { Ok(()) } else { Err(RecoveryError::NothingWaits) }
+        let ended = std::mem::take(&mut self.approvals);
+        if ended.is_empty() { Err(RecoveryError::NoApproval) } else { Ok(()) }
+    }
+
+    /// A revoked key must not come back through approvals from before.
+    pub(crate) fn forget_key(account: &mut Account, key: &PublicKey) {
+        let mut guard = Self::of(account);
+        guard.approvals.retain(|it| it.key != *key);
+        guard.store_in(account);
     }
 
     pub(super) fn claim(&mut self, key: &PublicKey, now: &Moment) -> Result<(), RecoveryError> {

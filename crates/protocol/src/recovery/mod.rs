@@ -36,13 +36,14 @@ const PREFIX: [u8; 33] = {
 #[borsh(use_discriminant = true)]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryVerb {
-    /// By an owner. These replace the guardians after the delay, and every approval ends now.
+    /// By an owner. These replace the guardians after the delay, and every approval ends now. To name those
+    /// in force calls a change off.
     NameGuardians(Guardians) = 2,
     /// By an owner of one of the ward's guardians, in place of its earlier approval.
     ApproveRecovery { ward: EntityId, key: PublicKey } = 3,
     /// By the same.
     WithdrawApproval { ward: EntityId } = 4,
-    /// By an owner. Ends every approval, and a change of guardians that is still waiting.
+    /// By an owner. Ends every approval.
     CancelRecovery = 5,
     /// By the approved key itself, once the delay is over. The key becomes an owner's.
     ClaimRecovery = 6,
@@ -70,8 +71,8 @@ pub enum RecoveryError {
     Changing,
     #[error("that key is an owner's already, or anyone could sign for it")]
     BadKey,
-    #[error("nothing is waiting that could be called off")]
-    NothingWaits,
+    #[error("there is no approval to end")]
+    NoApproval,
     #[error("too few guardians have approved this key, or the delay is not over")]
     NotDue,
 }
@@ -84,7 +85,7 @@ impl RecoveryError {
                 AccountOutcome::Malformed
             }
             Self::Unfit(_) | Self::BadKey => AccountOutcome::BadKey,
-            Self::NotGuardian | Self::Changing | Self::NothingWaits | Self::NotDue => {
+            Self::NotGuardian | Self::Changing | Self::NoApproval | Self::NotDue => {
                 AccountOutcome::NoSuchKey
             }
         }

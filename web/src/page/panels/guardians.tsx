@@ -41,11 +41,13 @@ function Terms({ game, named }: Props & { named: Named }) {
   );
 }
 
+/** To name the guardians who are in force calls a change off. */
 function Cancel({ game }: Props) {
   if (!isOwner(game)) return <p>This key is no owner's, so cancel it where you have one.</p>;
+  const { guardians, change } = game.guardianship.guard!;
   return (
-    <ActButton game={game} verb={{ type: "cancel_recovery" }}>
-      Cancel it
+    <ActButton game={game} verb={change ? { type: "name_guardians", ...guardians } : { type: "cancel_recovery" }}>
+      {change ? "Call the change off" : "Cancel it"}
     </ActButton>
   );
 }
