@@ -13,5 +13,6 @@ export { canGuard, delaysOf, fingerprint, GUARDIANS_MAX, guardOf } from "./proto
 export { NO_GUARDIANS, readRequest, requestFor } from "./protocol/recovery.ts";
 export type { Guard, Guardians, Recovery, RecoveryVerb } from "./protocol/recovery.ts";
 export { claimRecovery, isRecoverable, lookUpGuard, recover, type Guarded, type RecoverOptions } from "./recovery.ts";
+export * from "./social/index.ts";
 export type { PlaceInLine } from "./stream.ts";
 export { JoinRefused, type JoinOptions, type OpenOptions, type Proved, type RejoinOptions } from "./world.ts";
