@@ -9,8 +9,8 @@ import { Stage } from "./stage.ts";
 const stage = new Stage();
 const SHORTEST = "10 seconds";
 
-async function add(player: Player, citizen: number): Promise<void> {
-  await player.page.getByLabel("A friend's citizen number").fill(`${citizen}`);
+async function add(player: Player, citizen: number | string): Promise<void> {
+  await player.page.getByLabel("A friend's handle or number").fill(`${citizen}`);
   await player.press("Add");
 }
 
@@ -23,6 +23,7 @@ test.each(DEVICES)(
       friend(stage, "Cora"),
     ]);
     const { citizen, secret } = await stage.keyOf(ada);
+    await cora.act({ type: "claim_handle", handle: `cora_${name}` });
     await ada.press("Keys");
     await ada.press("Guardians");
     const idler = await stage.world.join("Idler");
@@ -30,7 +31,7 @@ test.each(DEVICES)(
     await add(ada, idler.citizen);
     await ada.sees("must first earn something");
     for (const guardian of [bram, cora]) {
-      await add(ada, guardian.citizen);
+      await add(ada, guardian.me.handle ?? guardian.citizen);
       await ada.page.getByLabel(`Guardian ${guardian.citizen}`).getByText(guardian.me.name).waitFor();
     }
     await ada.page.getByLabel("Your time to cancel").selectOption({ label: SHORTEST });
@@ -43,7 +44,7 @@ test.each(DEVICES)(
     const found = await stage.open(undefined, { ...device, permissions: ["clipboard-read", "clipboard-write"] });
     await found.press("I have played before");
     const ask = async (id: number) => {
-      await found.page.getByLabel("Your citizen's number").fill(`${id}`);
+      await found.page.getByLabel("Your handle or number").fill(`${id}`);
       await found.press("Ask");
     };
     await found.press("Ask my guardians");

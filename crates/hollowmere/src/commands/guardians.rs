@@ -1,8 +1,12 @@
 //! What owners and guardians do about recovery under `act`, and what `look` and `watch` tell them of it.
 
-use super::look::entity;
+use super::{
+    look::entity,
+    social::{self, Who},
+};
 use crate::playing::Visit;
 use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
 use hollowmere_client::recovery::Request;
 use hollowmere_governance::upgrades::{UPGRADES_ID, Upgrades};
 use hollowmere_protocol::{
@@ -21,8 +25,9 @@ use std::{collections::BTreeMap, time::Duration};
 pub enum Deed {
     /// Name the citizens who can give you a new key if you lose yours. They take over after the delay.
     NameGuardians {
-        #[arg(required = true, num_args = 1..=GUARDIANS_MAX, value_name = "CITIZEN")]
-        citizens: Vec<EntityId>,
+        /// Handles or ids.
+        #[arg(required = true, num_args = 1..=GUARDIANS_MAX, value_parser = social::who, value_name = "CITIZEN")]
+        citizens: Vec<Who>,
         /// How many of them must agree [default: more than half].
         #[arg(long, value_name = "COUNT")]
         needed: Option<u8>,
@@ -54,7 +59,9 @@ impl Deed {
                 let ticks = delay.as_millis().div_ceil(founding.tick_ms.into());
                 let needed = needed.unwrap_or(citizens.len() as u8 / 2 + 1);
                 let ticks = ticks.try_into().unwrap_or(u32::MAX);
-                RecoveryVerb::NameGuardians(Guardians::new(citizens.clone(), needed, ticks))
+                let ids =
+                    try_join_all(citizens.iter().map(|who| social::id_of(visit, who))).await?;
+                RecoveryVerb::NameGuardians(Guardians::new(ids, needed, ticks))
             }
             Self::RemoveGuardians => RecoveryVerb::NameGuardians(Guardians::default()),
             Self::KeepGuardians => {

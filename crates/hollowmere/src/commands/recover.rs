@@ -1,7 +1,10 @@
 //! The citizen file is written only once the new key is an owner's. Until then the key waits in a draft, from
 //! which a later run goes on.
 
-use super::guardians::{self, fingerprint, list, span};
+use super::{
+    guardians::{self, fingerprint, list, span},
+    social::{self, Who},
+};
 use crate::{
     files,
     playing::{
@@ -21,8 +24,9 @@ use std::path::Path;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number of the citizen whose keys you have lost.
-    citizen: EntityId,
+    /// The handle or the id of the citizen whose keys you have lost.
+    #[arg(value_parser = social::who)]
+    citizen: Who,
     /// Print the request and how far it has come, and stop unless the delay is over.
     #[arg(long)]
     no_wait: bool,
@@ -36,7 +40,7 @@ struct Draft {
     unconfirmed: CitizenFile,
 }
 
-pub async fn run(Args { citizen: ward, no_wait, playing }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { citizen, no_wait, playing }: Args) -> anyhow::Result<()> {
     let path = &playing.citizen_file;
     let _turn = Turn::take(path)?;
     let draft_path = turn::beside(path, "recovering");
@@ -50,6 +54,7 @@ pub async fn run(Args { citizen: ward, no_wait, playing }: Args) -> anyhow::Resu
         path.display()
     );
     let visit = playing.visit_as(draft.clone()).await?;
+    let ward = social::id_of(&visit, &citizen).await?;
     ensure!(visit.founding.world.may_be_slot(ward), "{ward} is no citizen");
     let account = guardians::account(&visit, ward).await?;
     let account = account.with_context(|| format!("{ward} is no citizen"))?;

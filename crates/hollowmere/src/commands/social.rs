@@ -61,7 +61,7 @@ pub struct Several {
 }
 
 #[derive(Clone)]
-enum Who {
+pub enum Who {
     Id(EntityId),
     Handle(String),
 }
@@ -88,7 +88,7 @@ fn handle(text: &str) -> Result<String, &'static str> {
     to_handle(text).ok_or(HANDLE_RULE)
 }
 
-fn who(text: &str) -> Result<Who, &'static str> {
+pub fn who(text: &str) -> Result<Who, &'static str> {
     text.parse().map(Who::Id).or_else(|_| handle(text).map(Who::Handle))
 }
 
@@ -133,6 +133,14 @@ impl Lookups<'_> {
         let own = self.members(&[self.0.citizen()?.citizen]).await?.pop();
         own.with_context(|| format!("{}: hollowmere act handle HANDLE", Refusal::NoHandle))
     }
+}
+
+/// An id needs no lookup, and so will do in any game.
+pub async fn id_of(visit: &Visit, who: &Who) -> anyhow::Result<EntityId> {
+    if matches!(who, Who::Handle(_)) {
+        visit.check_game()?;
+    }
+    Lookups(visit).id(who).await
 }
 
 pub async fn verb(visit: &Visit, deed: &Deed) -> anyhow::Result<Vec<u8>> {

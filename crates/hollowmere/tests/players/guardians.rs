@@ -49,7 +49,7 @@ async fn look(world: &World, ward: EntityId) -> Value {
 #[tokio::test]
 async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_to_cancel() {
     let world = &World::start().await;
-    let (bram, cora, joined) = patiently(async {
+    let (bram, _, joined) = patiently(async {
         let join = world.run("hollowmere join Ada --at $URL --json");
         tokio::join!(friend(world, "bram"), friend(world, "cora"), join)
     })
@@ -57,7 +57,7 @@ async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_t
     let ada = joined.unwrap().parse::<Value>().unwrap()["citizen"].as_u64().unwrap() as EntityId;
     let run = async |script: &str| {
         let script = script.replace("3days", DELAY.1);
-        world.run(&format!("ADA={ada} BRAM={bram} CORA={cora}\nexec 2>&1\n{script}")).await
+        world.run(&format!("ADA={ada} BRAM={bram}\nexec 2>&1\n{script}")).await
     };
     let recover = "hollowmere recover $ADA --at $URL --no-wait --json --as thief.json 2>/dev/null";
     for (script, why) in [
@@ -71,6 +71,8 @@ async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_t
         let refused = run(script).await.unwrap_err();
         assert!(refused.contains(why), "{refused}");
     }
+    run("hollowmere act handle ada; hollowmere act handle bram --as bram.json").await.unwrap();
+    run("hollowmere act handle cora --as cora.json").await.unwrap();
     let planted = run("hollowmere act name-guardians $BRAM --delay 1day; hollowmere look me").await;
     assert!(planted.unwrap().contains("keep-guardians"));
     run("hollowmere act keep-guardians").await.unwrap();

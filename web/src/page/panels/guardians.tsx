@@ -5,7 +5,7 @@ import { canGuard, delaysOf, fingerprint, GUARDIANS_MAX, liveKey, NO_GUARDIANS }
 import type { Guardians as Named, Recovery } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { ActButton, OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
-import { Approve, CitizenName, NumberField, ticksInWords, useRequestLink } from "./recovery.tsx";
+import { Approve, CitizenField, CitizenName, idOf, ticksInWords, useRequestLink } from "./recovery.tsx";
 
 /** The number of the engine's upgrade that brings guardians. */
 const UPGRADE = 3;
@@ -132,8 +132,9 @@ export function Guardians({ game }: Props) {
         </div>
       )}
       <p class="quiet">
-        Write down your number, <b>{game.saved.citizen}</b>: a recovery begins with it. Guardians who agree can take
-        your citizen if you stay away for the whole delay. They cannot help against a thief who has an owner's key.
+        A recovery begins with your handle or your number, which is <b>{game.saved.citizen}</b>: write one down.
+        Guardians who agree can take your citizen if you stay away for the whole delay. They cannot help against a thief
+        who has an owner's key.
       </p>
       {isOwner(game) && <Choose game={game} now={change?.to ?? guardians} />}
       <Approve game={game} />
@@ -152,7 +153,8 @@ function Choose({ game, now }: Props & { now: Named }) {
   const wanted = citizens.length ? { citizens, needed, delay_ticks } : NO_GUARDIANS;
   const choices = new Set([delays.min, ...[1, 3, 7, 14, 30].map((days) => (days * delays.usual) / 3), delay_ticks]);
 
-  const add = async (id: number) => {
+  const add = async (text: string) => {
+    const id = await idOf(game, text);
     if (id === game.saved.citizen) throw new Error("You cannot be your own guardian.");
     const { value } = await game.checker.call("entity", id, 0);
     if (value?.type !== "citizen") throw new Error(`There is no citizen ${id}.`);
@@ -179,10 +181,10 @@ function Choose({ game, now }: Props & { now: Named }) {
         ))}
       </ul>
       {citizens.length < GUARDIANS_MAX && (
-        <NumberField
-          label="A friend's citizen number"
+        <CitizenField
+          label="A friend's handle or number"
           button="Add"
-          take={(id) => (setTrouble(null), add(id).catch((error: Error) => setTrouble(error.message)))}
+          take={(text) => (setTrouble(null), add(text).catch((error: Error) => setTrouble(error.message)))}
         />
       )}
       {trouble && <p class="error">{trouble}</p>}

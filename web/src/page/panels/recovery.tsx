@@ -1,7 +1,15 @@
 // The two ends of a recovery: whoever has lost a citizen asks, and a guardian approves.
 
 import { useEffect, useRef, useState } from "preact/hooks";
-import { fingerprint, isRecoverable, liveKey, readRequest, requestFor, type Hex } from "../../client/index.ts";
+import {
+  fingerprint,
+  isRecoverable,
+  liveKey,
+  readRequest,
+  requestFor,
+  toHandle,
+  type Hex,
+} from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import type { Kept } from "../keyring.ts";
 import { permanent } from "../links.ts";
@@ -28,26 +36,34 @@ export function CitizenName({ game, id }: Props & { id: number }) {
   const record = useLookup(`${id}`, null, () => game.checker.call("entity", id, 0)).found?.value;
   return record?.type === "citizen" ? (
     <>
-      <bdi>{record.name}</bdi> (citizen {id})
+      <bdi>{record.name}</bdi> ({record.handle && `@${record.handle}, `}citizen {id})
     </>
   ) : (
     <>citizen {id}</>
   );
 }
 
-export function NumberField({ label, button, take }: { label: string; button: string; take(id: number): unknown }) {
+/** The id of the citizen with this handle or number. */
+export async function idOf(game: Game, text: string): Promise<number> {
+  if (!toHandle(text)) return Number(text);
+  const found = game.society.isOpen ? (await game.checker.call("find", text, 0)).value : null;
+  if (!found) throw new Error(`Nobody has the handle @${toHandle(text)}.`);
+  return found.id;
+}
+
+export function CitizenField({ label, button, take }: { label: string; button: string; take(text: string): unknown }) {
   const [text, setText] = useState("");
-  const isValid = /^\d{1,8}$/.test(text.trim()) && Number(text) < 2 ** 24;
+  const isValid = Boolean(toHandle(text)) || (/^\d{1,8}$/.test(text.trim()) && Number(text) < 2 ** 24);
   const submit = (event: Event) => {
     event.preventDefault();
-    if (isValid) (take(Number(text)), setText(""));
+    if (isValid) (take(text), setText(""));
   };
   return (
     <form class="row" onSubmit={submit}>
       <input
         aria-label={label}
         placeholder={label}
-        inputMode="numeric"
+        autocapitalize="none"
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}
       />
@@ -149,14 +165,17 @@ function Approval({ game, ward, newKey: key }: Props & { ward: number; newKey: H
 
 export function AskGuardians({ game, check }: Props & { check(work: Promise<unknown>): void }) {
   const [isOpen, setOpen] = useState(false);
-  const ask = (citizen: number) => check(game.guardianship.request(citizen).then(() => setOpen(false)));
+  const ask = async (text: string) => {
+    await game.guardianship.request(await idOf(game, text));
+    setOpen(false);
+  };
   return (
     <>
       {game.guardianship.requests.map((kept) => (
         <Request game={game} kept={kept} key={kept.public} />
       ))}
       {isOpen ? (
-        <NumberField label="Your citizen's number" button="Ask" take={ask} />
+        <CitizenField label="Your handle or number" button="Ask" take={(text) => check(ask(text))} />
       ) : (
         <button class="link" onClick={() => setOpen(true)}>
           Ask my guardians
