@@ -1,7 +1,7 @@
 // An owner against its own guardian, in real Chromium against real witness processes.
 
-import { expect, test } from "vitest";
-import { claimRecovery, fingerprint, Key, lookUpGuard } from "../src/client/index.ts";
+import { expect, onTestFinished, test } from "vitest";
+import { fingerprint, Key, liveKey, lookUpGuard } from "../src/client/index.ts";
 import { DEVICES, fitsTheScreen, friend } from "./guarded.ts";
 import { Stage } from "./stage.ts";
 
@@ -9,6 +9,8 @@ const stage = new Stage();
 const WARNING = "Somebody is recovering your citizen";
 
 const guardOf = (citizen: number) => lookUpGuard(stage.world, citizen);
+const now = () =>
+  Math.floor((Date.now() - stage.world.founding.record.founded_at_ms) / stage.world.founding.record.tick_ms);
 const tookOver = (citizen: number) => expect.poll(async () => (await guardOf(citizen)).guardians.needed).not.toBe(0);
 
 test.each(DEVICES)(
@@ -30,21 +32,29 @@ test.each(DEVICES)(
     await ada.press("That was me");
     await tookOver(citizen);
 
+    const stealer = stage.world.play(citizen, { key: thief });
+    onTestFinished(() => stealer.close());
+    await stealer.next();
+
     const approved = await eve.act({ type: "approve_recovery", ward: citizen, key: thief.public });
+    await stage.split();
+    const halted = now();
+    await ada.sees("No quorum: the world has stopped");
     await ada.sees(WARNING);
-    await stage.halt(ada);
     await ada.sees(fingerprint(thief.public));
     await ada.shoot(`hostile-${name}`);
     expect(await fitsTheScreen(ada)).toBe(true);
-    const { founded_at_ms, tick_ms } = stage.world.founding.record;
-    const overdue = approved.tick + delay_ticks + 20;
-    await expect.poll(() => (Date.now() - founded_at_ms) / tick_ms).toBeGreaterThan(overdue);
+    await expect.poll(now).toBeGreaterThan(approved.tick + delay_ticks + 20);
+    // The thief claims up to the last tick that the halt must have saved, however slow this machine is.
+    const savedTicks = delay_ticks - (halted - approved.tick) - 2;
+    const stealing = stealer.act({ type: "claim_recovery" }, { lifeTicks: savedTicks });
     await stage.dev.control("heal");
-    await eve.next(({ tick }) => tick > overdue);
-    const stealing = claimRecovery(stage.world, citizen, thief);
+    expect((await stealing).type).toBe("expired");
+    expect(liveKey(stealer.me, thief.public)).toBeUndefined();
+
     await ada.press("Cancel it");
     await ada.page.getByText(WARNING).waitFor({ state: "detached" });
-    expect(await stealing).toBe(null);
+    expect((await stealer.act({ type: "claim_recovery" }, { lifeTicks: 5 })).type).toBe("expired");
     expect(await guardOf(citizen)).toMatchObject({ recoveries: [], guardians: { needed: 1 } });
   },
 );
