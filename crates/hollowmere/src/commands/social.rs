@@ -2,12 +2,12 @@
 
 use super::look;
 use crate::playing::{Visit, words};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use hollowmere_bot::social::{Member, Social};
 use hollowmere_client::Name;
 use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
-use hollowmere_protocol::{EntityId, Founding, Header, PageProof};
+use hollowmere_protocol::{EntityId, Founding, Header, PageProof, Tick};
 use hollowmere_rules::{
     VERSION_SOCIAL, Verb,
     social::{HANDLE_RULE, Refusal, to_handle},
@@ -157,7 +157,13 @@ pub async fn verb(visit: &Visit, deed: &Deed) -> anyhow::Result<Vec<u8>> {
     let verb = match deed {
         Deed::Handle { handle } => Verb::ClaimHandle { handle: handle.clone() },
         Deed::Write { handle, text } => {
-            lookups.get(handle).await?.letter(&visit.founding, visit.citizen()?.citizen, text)?
+            let to = lookups.get(handle).await?;
+            ensure!(
+                visit.is_recent(Tick(to.tick)),
+                "nothing was sent: no witness proved which keys @{handle} has now, and one of tick {} may have been revoked",
+                to.tick
+            );
+            to.letter(&visit.founding, visit.citizen()?.citizen, text)?
         }
         Deed::Visit(it) => Verb::Visit { citizen: lookups.id(&it.who).await? },
         Deed::Befriend(it) | Deed::Unfriend(it) => {

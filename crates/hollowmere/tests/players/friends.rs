@@ -1,8 +1,11 @@
 //! Handles, friends, mute lists and letters, from the command line and from a Rust bot.
 
-use crate::world::{World, patiently};
+use crate::{
+    stale::frozen,
+    world::{World, patiently, until},
+};
 use hollowmere_bot::{Bot, social::Social};
-use hollowmere_rules::{Outcome, Verb};
+use hollowmere_rules::{Outcome, Params, Verb};
 
 fn step(name: &str) -> &'static str {
     let guide = include_str!("../../../../docs/friends.md");
@@ -75,4 +78,28 @@ async fn every_command_in_the_guide_to_friends_works_and_a_bot_answers_a_letter(
         let letters = world.run(&format!("hollowmere look letters --as {file}")).await.unwrap();
         assert!(letters.contains(text), "{letters}");
     }
+}
+
+#[tokio::test]
+async fn no_letter_is_sealed_to_the_keys_of_an_old_record() {
+    let world = World::start().await;
+    let mut bram = patiently(Bot::join(&world.urls[0], None, "Bram")).await.unwrap();
+    does(&mut bram, Verb::ClaimHandle { handle: "bram".into() }).await;
+    world.run("hollowmere join Ada --at $URL; hollowmere act handle ada").await.unwrap();
+    let present = async || hollowmere_client::prove_present(&world.founding, &world.urls[0]).await;
+    let passes = async |ticks: u64| {
+        let from = until(present).await;
+        until(async || present().await.filter(|&tick| tick > from + ticks)).await;
+    };
+    passes(1).await;
+    let listing = Params(world.founding.world).directory().unwrap().id_of("bram");
+    let [listing, record] = [listing, bram.citizen].map(|id| format!("/v1/entities/{id}"));
+    let liar = frozen(&world, &[&listing, &record]).await;
+    passes(6).await;
+
+    world.run("sed -i 's|http://|gone://|' citizen.json").await.unwrap();
+    let write = format!("hollowmere act write bram Hello {liar}");
+    let refused = world.run(&write).await.unwrap_err();
+    assert!(refused.contains("no witness proved which keys @bram has now"), "{refused}");
+    world.run(&format!("{write} --at $URL")).await.unwrap();
 }
