@@ -183,8 +183,18 @@ export function outcomeInWords(outcome: Outcome): string {
   }
 }
 
+/** The verbs of recovery share their outcomes with changes of keys. Each has its words for success and for failure. */
+const RECOVERY: Partial<Record<Verb["type"], [string, string]>> = {
+  name_guardians: ["Your choice of guardians is saved", "Those guardians cannot be named"],
+  approve_recovery: ["Approved the new key", "That key cannot be approved now"],
+  withdraw_approval: ["Took the approval back", "There was no approval to take back"],
+  cancel_recovery: ["Cancelled it", "Nothing was left to cancel. Check your keys and your guardians"],
+};
+
 /** The verbs of handles, lists and letters borrow the outcomes of others, so the verb decides what one means. */
 export function resultInWords(verb: Verb | null | undefined, outcome: Outcome): string {
+  const recovery = verb && RECOVERY[verb.type];
+  if (recovery) return recovery[outcome.type === "failed" ? 1 : 0];
   if (verb && verb.type !== "say" && outcome.type === "said") return `Done: ${verbInWords(verb).toLowerCase()}`;
   return (verb && refusalOf(verb, outcome)) ?? outcomeInWords(outcome);
 }
