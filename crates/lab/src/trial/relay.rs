@@ -29,6 +29,7 @@ pub(super) fn command(workload: &Workload, layout: &Layout, relay: usize) -> Res
     let (host, port) = witness::split(layout.address_of(relay))?;
     let ip = witness::listening_ip(host);
     let threads = workload.world.relay_cores.unwrap_or(layout.threads.min(CORES_MAX));
+    let told_mbit_s = workload.network.declared_mbit_s.unwrap_or(workload.network.relay_mbit_s());
     let mut command = machine::this_program("relay");
     command.arg("--relay-for").arg(card).arg("--founding").arg(layout.run.join(run::FOUNDING));
     command.args([
@@ -37,7 +38,7 @@ pub(super) fn command(workload: &Workload, layout: &Layout, relay: usize) -> Res
         format!("--listen-followers={ip}:{}", port + 1),
         "--listen-admin=127.0.0.1:0".into(),
         format!("--threads={threads}"),
-        format!("--link-mbit-s={}", workload.network.relay_mbit_s() as u32),
+        format!("--link-mbit-s={}", told_mbit_s as u32),
         "--trust-forwarded-for=true".into(),
     ]);
     Ok(command)
