@@ -9,6 +9,10 @@
 //!
 //! Either sign shrinks the window to below what the path carried, down to a floor.
 //!
+//! Most congestion passes, and a lane's batches keep coming meanwhile. So once the queue has gone, the
+//! window doubles in each round trip until it has its *former* size. If that brings the congestion
+//! back, the former size is halved. Beyond it, the window grows slowly.
+//!
 //! A path is *choked* if it loses a fifth of a round from a full queue. If that happens again soon,
 //! the path is *narrow*, and the floor gives way. Otherwise most packets would be lost, votes too.
 //! A *deep* queue loses nothing for seconds, and makes rounds too long to wait for. Its path is narrow at once.
@@ -41,6 +45,8 @@ const CHOKE_MEMORY: Duration = Duration::from_secs(3);
 /// For so long, the window of a narrow path grows only by use. Links share their uplink, and the
 /// bursts of one that stood wide open would choke the others.
 const NARROW_MEMORY: Duration = Duration::from_secs(15);
+/// A window that has not had to shrink for so long is the one to return to.
+const CALM_TIME: Duration = Duration::from_secs(5);
 const CEILING_BYTES: f64 = 8e6;
 /// Above the 25 ms for which an acknowledgement may be held back.
 const QUEUE_MAX: Duration = Duration::from_millis(40);
@@ -71,6 +77,8 @@ impl ControllerFactory for Windows {
             choked_at: None,
             narrowed_at: None,
             deep_since: None,
+            former_bytes: 0.0,
+            has_returned: false,
             is_lifted: Arc::default(),
         })
     }
@@ -121,6 +129,10 @@ struct Window {
     narrowed_at: Option<Instant>,
     /// Since then, every packet that was acknowledged has met a deep queue.
     deep_since: Option<Instant>,
+    /// At most the resting window.
+    former_bytes: f64,
+    /// Whether the window has doubled since it last shrank or was calm.
+    has_returned: bool,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
 }
@@ -208,13 +220,19 @@ impl Window {
         }
         self.least[0] = self.least[0].min(round.quickest);
         let least = self.least[0].min(self.least[1]);
+        let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
+        let is_clear = round.quickest <= least + QUEUE_WITH_LOSS_MAX;
+        let is_calm = self.shrunk_at.is_none_or(|at| now >= at + CALM_TIME);
+        if is_clear && is_calm && self.narrowed_at.is_none() {
+            self.former_bytes = self.former_bytes.max(self.bytes).min(resting);
+            self.has_returned = false;
+        }
         self.note_choking(&round, least, now);
         // Links that share a narrow path find their shares as TCP flows do: each yields to any
         // overflow, and then regains a packet in each round.
         let must_yield = self.narrowed_at.is_some() && round.has_overflowed(least);
         let floor =
             if must_yield { NARROW_BYTES_MIN } else { floor_bytes(least).min(self.bytes + PACKET) };
-        let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
         let was_used = round.acked_bytes >= self.bytes / 2.0;
         if round.quickest <= least + QUEUE_MAX {
             self.drained_at = now;
@@ -224,7 +242,12 @@ impl Window {
         let bytes = match (congestion, self.shrunk_at, was_used) {
             (Some(share), ..) => {
                 self.shrunk_at = Some(now);
+                self.former_bytes /= if std::mem::take(&mut self.has_returned) { 2.0 } else { 1.0 };
                 self.bytes * (0.8 * share).max(0.4)
+            }
+            (None, _, true) if is_clear && self.bytes < self.former_bytes => {
+                self.has_returned = true;
+                self.former_bytes.min(2.0 * self.bytes)
             }
             (None, None, true) => resting.max(self.bytes * 1.5),
             (None, None, false) => resting.max(self.bytes),
