@@ -6,3 +6,5 @@ At the record's load, witnesses on busy hosts fall behind and stay away for 30 t
 What does such a witness receive, and what keeps it behind: its links' windows, copies of batches, history, or its cores? Sixteen witnesses showed the fault, so they are enough to ask.
 
 A rehearsal of the night on the same machines collapsed: relays fell behind idle witnesses during a rush of logins. It did not on one machine, with little load. What does such a relay wait for? Eight witnesses with a relay each showed it.
+
+After those changes, `full-record` asks whether 64 witnesses still fall behind, and `full-night` is the target itself.
