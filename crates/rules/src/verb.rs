@@ -1,11 +1,15 @@
 //! What a citizen can ask for, and what comes of it.
 
-use crate::{Area, Career, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, Walk};
-use alloc::string::String;
+use crate::{
+    Area, Career, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, VERSION_SOCIAL, Walk,
+};
+use alloc::{string::String, vec::Vec};
 use core::fmt;
 
 pub const SPEECH_BYTES_MAX: usize = 100;
 pub(crate) const MOVE_TAG: u8 = 0x01;
+pub(crate) const GATHER_TAG: u8 = 0x04;
+pub(crate) const ATTACK_TAG: u8 = 0x06;
 pub(crate) const SAY_TAG: u8 = 0x83;
 pub(crate) const TRADE_TAG: u8 = 0x27;
 pub(crate) const CANCEL_TAG: u8 = 0x28;
@@ -22,10 +26,10 @@ data! {
         /// A move by waystone: arrives at once, anywhere in that area.
         Travel { area: Area } = 0x22,
         Say { text: String } = SAY_TAG,
-        Gather { resource: u32 } = 0x04,
+        Gather { resource: u32 } = GATHER_TAG,
         /// Makes as many as the bag allows, up to `times`.
         Craft { recipe: Recipe, times: u16 } = 0x05,
-        Attack { creature: u32 } = 0x06,
+        Attack { creature: u32 } = ATTACK_TAG,
         /// Takes part in this tick's auction, at `price` or better. The rest waits as an order.
         Trade { side: Side, good: Good, price: u32, amount: u32 } = TRADE_TAG,
         /// Closes an order, and collects what it has bought or earned while it waited.
@@ -48,6 +52,20 @@ data! {
         Finish { quest: Quest } = 0x16,
         /// As `Equip`, but only if the slot holds `worn`.
         Swap { good: Good, worn: Option<Good> } = 0x17,
+        /// Takes a handle, for ever. The next four verbs need one.
+        ClaimHandle { handle: String } = 0xf8,
+        /// Adds a friend, or with `is_on` false removes one. Likewise the next two.
+        Befriend { citizen: u32, is_on: bool } = 0xf9,
+        Mute { citizens: Vec<u32>, is_on: bool } = 0xfa,
+        /// To that citizen's mute list.
+        Subscribe { citizen: u32, is_on: bool } = 0xfb,
+        Letter {
+            to: u32,
+            #[serde(with = "hex")]
+            sealed: Vec<u8>,
+        } = 0xfc,
+        /// A travel that ends beside a citizen who has a handle.
+        Visit { citizen: u32 } = 0x3d,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -158,6 +176,12 @@ impl Verb {
             Verb::Swap { good, worn } => {
                 worn.into_iter().chain([good]).map(|good| good.row().since).fold(3, u32::max)
             }
+            Verb::ClaimHandle { .. }
+            | Verb::Befriend { .. }
+            | Verb::Mute { .. }
+            | Verb::Subscribe { .. }
+            | Verb::Letter { .. }
+            | Verb::Visit { .. } => VERSION_SOCIAL,
         }
     }
 

@@ -7,7 +7,11 @@
 //! A request is `topic length (u8) || topic || body length (u32) || body`, and an answer is
 //! `length (u32) || body`. A stream is reset in place of an answer that is refused.
 
-use super::{tls, window::Windows};
+use super::{
+    loss::Counts,
+    tls,
+    window::{self, Windows},
+};
 use crate::Peers;
 use bytes::Bytes;
 use futures::{
@@ -103,6 +107,19 @@ impl Link {
         self.0.stats().udp_rx.datagrams
     }
 
+    pub(super) fn sent_bytes(&self) -> u64 {
+        self.0.stats().udp_tx.bytes
+    }
+
+    pub(super) fn counts(&self) -> Counts {
+        let path = self.0.stats().path;
+        Counts { sent: path.sent_packets, lost: path.lost_packets }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.0.close_reason().is_none()
+    }
+
     pub async fn closed(&self) {
         self.0.closed().await;
     }
@@ -118,17 +135,25 @@ impl Link {
 
     /// The same for the very bytes of a request.
     pub async fn ask_framed(&self, request: &mut [Bytes]) -> Option<Bytes> {
-        self.exchange(request, Peers::BODY_BYTES_MAX).await
+        self.exchange(request, Peers::BODY_BYTES_MAX, false).await
     }
 
     /// As [`Self::ask`], for a relay: its witness's answers may be as long as the largest crowd.
-    pub async fn ask_witness(&self, topic: &str, body: Bytes) -> Option<Bytes> {
-        self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX).await
+    /// An urgent request passes the others that wait.
+    pub async fn ask_witness(&self, topic: &str, body: Bytes, is_urgent: bool) -> Option<Bytes> {
+        window::make_firm(self.0.congestion_state());
+        self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX, is_urgent).await
     }
 
-    async fn exchange(&self, request: &mut [Bytes], bytes_max: usize) -> Option<Bytes> {
+    async fn exchange(
+        &self,
+        request: &mut [Bytes],
+        bytes_max: usize,
+        is_urgent: bool,
+    ) -> Option<Bytes> {
         self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
         let (mut send, mut receive) = self.0.open_bi().await.ok()?;
+        send.set_priority(is_urgent.into()).ok()?;
         send.write_all_chunks(request).await.ok()?;
         send.finish().ok()?;
         let length = read_length(&mut receive).await.filter(|&it| it <= bytes_max)?;
@@ -142,6 +167,7 @@ impl Link {
 
     /// The same for a relay, which asks for all of its players.
     pub async fn next_request_of_relay(&self) -> Option<Request> {
+        window::make_firm(self.0.congestion_state());
         self.0.set_receive_window(RELAY_UNREAD_BYTES_MAX.into());
         self.next_of(RELAY_REQUESTS_MAX).await
     }
@@ -154,7 +180,7 @@ impl Link {
 
 impl Slot {
     pub fn get(&self) -> Option<Link> {
-        self.0.lock().clone().filter(|link| link.0.close_reason().is_none())
+        self.0.lock().clone().filter(Link::is_open)
     }
 
     /// Closes the link that it replaces.
