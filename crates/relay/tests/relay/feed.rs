@@ -6,11 +6,12 @@ use crate::{
 };
 use futures::FutureExt;
 use hollowmere_gateway::{Clock, Feed, Limits, MachineClock, Recent};
+use hollowmere_network::Uplink;
 use hollowmere_protocol::{
     Tick,
     api::{Follow, Goodbye, Reply, Request},
 };
-use hollowmere_relay::Phase;
+use hollowmere_relay::{Phase, link::measure};
 use std::sync::Arc;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -143,5 +144,22 @@ async fn a_spoiled_tick_is_not_shown_and_costs_only_time() {
         frames(&mut stream).await;
         witness.advance(&relayed).await;
         frames(&mut stream).await;
+    }
+}
+
+/// Without readings the pace would go from its first value straight to the declared one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relays_pace_follows_what_its_witness_has_seen_the_uplink_carry() {
+    let mut witness = Witness::start(Limits::default());
+    let (relayed, uplink) = (witness.relay().await, Uplink::measured());
+    uplink.declare(1_000);
+    let first_per_s = uplink.bytes_per_s();
+    let measured = until(|| {
+        uplink.spend(16_000, MachineClock::default().now());
+        (first_per_s + 1..100_000_000).contains(&uplink.bytes_per_s()).then_some(())
+    });
+    tokio::select! {
+        never = measure(relayed.link.clone(), uplink.clone()) => match never {},
+        () = measured => {}
     }
 }

@@ -45,6 +45,7 @@ pub struct Relayed {
     pub relay: Arc<Relay>,
     pub serving: Serving,
     pub tap: Arc<Tap>,
+    pub link: Slot,
     address: SocketAddr,
     key: SecretKey,
     _links: LinkServer,
@@ -108,7 +109,8 @@ impl Witness {
     pub async fn relay(&mut self) -> Relayed {
         let (founding, tap) = (Arc::new(self.backstage.founding.fresh()), Arc::new(Tap::default()));
         let sentry = Sentry::new(self.key().public());
-        let line = Box::new(Tapped(sentry.link.clone(), tap.clone()));
+        let link = sentry.link.clone();
+        let line = Box::new(Tapped(link.clone(), tap.clone()));
         let relay =
             Relay::new(founding, line, Box::<MachineClock>::default(), Workers::for_relay(2));
         let limits = Limits { trust_forwarded_for: true, ..Limits::for_relay() };
@@ -121,7 +123,7 @@ impl Witness {
         let _links = serving.answer_links(socket, &key).unwrap();
         let (mut _tasks, running) = (JoinSet::new(), relay.clone());
         _tasks.spawn(async move { running.run().await });
-        let relayed = Relayed { relay, serving, tap, address, key, _links, _tasks };
+        let relayed = Relayed { relay, serving, tap, link, address, key, _links, _tasks };
         self.dial(&relayed);
         relayed.until(|it| it.phase == Phase::Serving).await;
         relayed
