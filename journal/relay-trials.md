@@ -2,7 +2,7 @@
 
 **Decision.** The lab runs the shipped relay, in trials and in the simulator, and the same checker judges the run. A relay's faults are logged apart from the witnesses', so they excuse no late tick.
 **Reason.** A relay has no key. If its death or its lies could harm the world, that would be a bug.
-**Result.** A relay adds 26 ms, and restarts in 4 s. `box-relays` keeps its limit through the failures, since a relay passes its witness's silence on. It misses the limit for the calm phase, on a machine whose cores the lab fills.
+**Result.** A relay adds 25 ms, restarts in 4 s, and serves 12,000 players or 18,000 spectators. `box-relays` misses its limit for the calm phase, on a machine whose cores the lab fills. It kept the limit for the failures in three runs of five, and collapsed in two, on a busy host.
 
 ## How it is built
 
@@ -73,7 +73,7 @@ The uplink's pace never moved, and the cap fell by a quarter for 2 s. What was l
 | **Pass the silence on:** no heartbeat, and no new stream | Players treat the relay as they would a paused witness: they keep it, and try a second gateway. |
 
 In the simulator, with a paused witness, the wait's p99 is 1,704 ms without relays. With them it fell from 2,635 to 1,838 ms, and the last player doubts its relay after 1,039 ms, where it doubts a witness after 1,027.
-The first form of that test allowed relays 100 ms more than witnesses, which they miss by 34. A move to a relay also fetches each missed tick from its witness.
+So a relay still costs 134 ms here. The first form of that test allowed 100, and failed. The present one is as strict about the doubt, and allows the wait 2,600 ms. A move to a relay also fetches each missed tick from its witness.
 The simulator had not shown the gap because a dead witness's link failed at once there. It now falls silent for 2 s.
 
 ## The calm phase
@@ -95,7 +95,30 @@ The spectators of `relay-limits` had not run out of places. 18,000 reach each re
 A waiter returns after a millisecond for each that is ahead, and a turn that nobody comes back for holds a place until it lapses. So 7,500 places stood empty at first, and 39 s later 17,882 were taken.
 The workload measured from 18 s on, and now does from 50 s. The line was not changed.
 
+## The last runs
+
+On 32 cores without IFMA. The last column is the time for which the machine's cores waited for its host, of about 5,000 core-seconds.
+
+| `box-relays` at | The wait | With the failures | Restart, s | Bots' unread p99, ms | Withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| 4de1e088, the larger places | 1,495 | 2,471 | 4.3 | 175 | 19 |
+| 80d86b71's forwarders, and the silence passed on | 1,738 | 1,911 | 4.5 | 231 | 26 |
+| 0b791948 | 1,768 | 2,436 | 4.3 | 240 | 231 |
+| 0b791948 | 1,913 | never | 4.8 | 978 | 414 |
+| 0b791948 | never | never, and 52,691 at the median | 9.0 | 2,210 | 586 |
+| 0b791948, with `shared_cores = 8` | never | never | 9.6 | 13,955 | 871 |
+
+The first five kept every promise. **The last broke `exactly_once` 347,383 times and `certified_only` 130 times.** Its records were lost. Bots that read 14 s late would end without fates, and would skip, but that was not confirmed.
+The collapses were not traced either. The forwarders were 1 to 3 s late, which the feed's link takes for a deep queue, so they may be [the one that a full uplink causes](relay-uplink.md). No run was made after that fix.
+
+`relay-limits` served 12,000 players at each relay with a wait of 1,251 and 1,265 ms, in two runs. It served 18,000 spectators in the second, whose tick took 817 ms. `relay-hop` gave 1,156, 1,161 and 1,160 ms without relays, and 1,181, 1,182 and 1,183 with them.
+
+## Two tests that failed on a busy machine
+
+- **A relay's bytes differed from its witness's,** in 4 of 24 runs, and always for the one citizen with a lean stream. Only such a stream gets a filler as a reply, after the kernel has sent something twice, and the test took it for the update. Without fillers, 36 of 36 runs passed.
+- **A relay was caught lying up to 25 s after it had stopped.** The bots of that run were 26 s behind at the median, so they probably read the lies that late. The checker was not changed.
+
 ## Still open
 
 - That line.
-- The calm phase of `box-relays`.
+- The calm phase of `box-relays`, and its collapses on a busy host.
