@@ -79,7 +79,7 @@ The machine was shared, so its load is given. Trials that a row does not name un
    With the clients of 3e2db94f, 5 actions expire where 147 did, and waits still reach 12 s. It remains a known issue.
 2. **A cancellation undid the removal of false guardians,** and **a revoked key could still claim.** Both were found by reading, and are mended in 7f63d39f.
 3. **After a crowd on full links, players needed about 14 s** to be normal in one run of two. Those who leave stay connected until their actions have fates, which prolongs the load.
-4. **A relay whose own uplink is full sends all its players away** every 4 to 8 s. A relay does not measure its link, so `link_mbit_s` must be true there.
+4. **A relay whose own uplink is full sends all its players away** every 4 to 8 s. A relay did not measure its link. [It does now](relay-uplink.md).
 5. **A module that is slow to compile can stall its first tick.** Five nodes compiled one near the limits on a single busy core, and the tick, 45 s after the vote, came 29 s late. A wiped witness then needed 30 s. The reference says that the tick waits. On two cores no tick took over 0.7 s.
 6. **The protocol did not say that an empty sight 0 hides a citizen.** It does now.
 7. `reopen approve` prints "Approved" although the witness will not sign that draft, as when it leaves out the tick beside the key. `status` and `reopen draft` say why. This is not mended.

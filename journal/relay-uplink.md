@@ -6,8 +6,19 @@
 
 ## How it showed
 
-[On 36 machines](falling-behind.md), eight relays said `not_ready` 860,000 times after a rush of logins. Their uplinks carried about 500 Mbit/s, and were declared with 1,000. The link's window had fallen to 19 kB, and requests for ticks waited behind actions.
-The open window and the order of requests cured that rush. After a witness's death the uplinks still queued for 1 s, so the relay got the witness's gauge too.
+[On 36 machines](falling-behind.md), eight relays said `not_ready` 860,000 times after a rush of logins. Their uplinks carried about 500 Mbit/s, and were declared with 1,000. The link's window had fallen to 19 to 30 kB, and a question to the witness took 1.5 to 2 s, since it waited behind actions.
+The open window and the order of requests cured that rush. After a witness's death the round trips still reached 1.2 s, so the relay got the witness's gauge too.
+
+These are the actions in time, in percent, with 8 witnesses, 8 relays, 45,000 players, 22,000 spectators and 70,000 actions a second. One run each.
+
+| | Start | Logins | Peak | One dead, one cheat | Return |
+| --- | --- | --- | --- | --- | --- |
+| Before | 99 | 72 | 4 | 5 | 7 |
+| With larger places, and silence passed on | 99.9 | 96 | 39 | | |
+| The window and the order | 98 | 99.8 | 99.1 | 58 | 54 |
+| **And the gauge** | 100 | 100 | 99.8 | 96.2 | 99.8 |
+
+The last kept every promise. Two builds that failed left 1.4 million and 296,000 actions without a fate at the end of the drain.
 
 No trial had shown it, since the lab told each relay its true rate. `declared_mbit_s` now reaches relays.
 
