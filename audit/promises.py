@@ -13,7 +13,7 @@ from protocol import (FINAL_REFUSALS, FIRST_NOMINATOR, FIRST_PLEDGER, FIRST_VOTE
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
 LONG_LIFE_S = 40
-LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/witnesses/timeouts.md, where a hop counts as at least 100 ms
+LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/internals/timeouts.md, where a hop counts as at least 100 ms
 TWINS_SHOWN_S = 10  # "within seconds"
 RECALL_TICKS, JOINS_AT_ONCE = 128, 256
 HELD_S = 1.3  # a door's one and a half ticks, and 0.4 s for the way there and back

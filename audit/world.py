@@ -1,4 +1,4 @@
-"""A world of real processes, founded as docs/operating.md says, and the means to harm them.
+"""A world of real processes, founded as docs/founding.md says, and the means to harm them.
 
 Nodes 0 to n - 1 are the witnesses and node n is a follower. Each has a loopback address of its own. Each witness's address list
 names relays, one for every ordered pair, so that any link can be cut without the witnesses' help. Newcomers are the nodes from n + 2.
@@ -311,7 +311,7 @@ class World:
             source.rename(target)
 
     def damage(self, node, harm, chance):
-        """Every file but the folders' labels: a build that cannot read those refuses to start, as docs/operating.md says."""
+        """Every file but the folders' labels: a build that cannot read those refuses to start."""
         self.note("fault", fault="damage", node=node, how=harm.__name__)
         for path in sorted((self.home(node) / "data").rglob("*")):
             with suppress(FileNotFoundError):  # a running node removes files

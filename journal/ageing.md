@@ -53,7 +53,7 @@ Only those up to 30 minutes that a halt, a cut or a pause of a witness can reach
 | `EVIDENCE_TICKS`, `WINDOW_TICKS`, `HOUSEKEEPING_LAG_MAX` | 4, 256 and 256 ticks | attestations, and states that wait for a checkpoint |
 | `FAREWELL_TICKS`, `NOTICE_TICKS` | 32 and 200 ticks | the old epoch, and a hand-over's notice |
 | a reopening's bar | 128 ticks | that a member was not counted |
-| [offences](../docs/witnesses/timeouts.md) | 0.6 s to a day | a penalty |
+| [offences](../docs/internals/timeouts.md) | 0.6 s to a day | a penalty |
 | `PIN_IDLE_MAX`, `PIN_AGE_MAX` | 15 s and 6 min | a state that a peer downloads |
 | `SETTLE_TICKS`, `RECALL_TICKS_MAX` | 32 and 128 ticks | an epoch's wait for motions, and how far a stream recalls |
 | `cold_keys::FRESH_TICKS` | 1,000 ticks | a new seat's right to adopt a cold key without notice |

@@ -3,7 +3,7 @@
 **Decision.** Each node has [one table](../crates/network/src/peers.rs) that says when each peer was last heard, its last pong, how far it claims to be, and what it was caught doing.
 There are seven offences, in one list. Each has its own deadline, and no penalty touches another. The table has no clock and sends nothing.
 **Reason.** Penalties had been added one failing seed at a time, in six places, each with its own way to expire. Nobody could say what a cheat or a repaired witness would suffer without reading all six.
-[The specification](../docs/witnesses/timeouts.md) now repeats the list, and a test fails if a name or a duration differs.
+[The specification](../docs/internals/timeouts.md) now repeats the list, and a test fails if a name or a duration differs.
 
 ## What there was
 

@@ -1,4 +1,4 @@
-//! Pins `docs/protocol.md` in `vectors/protocol.json`. `UPDATE_VECTORS=1` rewrites the file.
+//! Pins `docs/reference/protocol.md` in `vectors/protocol.json`. `UPDATE_VECTORS=1` rewrites the file.
 //!
 //! The world here is made by hand, of bytes that mean next to nothing, so that the game can change and these stay.
 //! Each case states its verdict, and the Rust must agree with it.
@@ -879,7 +879,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
     let story = Story::new();
     let record: &FoundingRecord = &story.committee.founding;
     let vectors = json!({
-        "about": "Cases for docs/protocol.md, made by crates/client/tests/vectors.rs. \
+        "about": "Cases for docs/reference/protocol.md, made by crates/client/tests/vectors.rs. \
             Sights, verbs and outcomes here are not the game's, and a record has only its area and a body. \
             `at_ms` is the Unix time at which a frame arrives.",
         "founding": { "record": record, "bytes": hex(record), "world_id": record.world_id() },

@@ -9,7 +9,7 @@
 //! A call that panics is undone, and the world goes on. A game that runs as a WebAssembly module cannot
 //! be nondeterministic. One that is compiled into a program must see to that itself: no clock, float,
 //! hash map, `usize` in a result, or state of its own. It must also keep every version of its rules,
-//! panics included, so that history replays. `docs/game-api.md` is the guide.
+//! panics included, so that history replays. `docs/reference/game-api.md` is the guide.
 
 #![no_std]
 

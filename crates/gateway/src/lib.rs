@@ -1,4 +1,4 @@
-//! A witness's public port. `docs/protocol.md` specifies what it says.
+//! A witness's public port. `docs/reference/protocol.md` specifies what it says.
 //!
 //! The gateway shows certified ticks only. Every update is made from a tick of its [`Feed`], whose certificate is synced.
 //!

@@ -1,4 +1,4 @@
-//! Whose stream a gateway serves. `docs/gateway.md` has the rules, and `journal/full-house.md` the reasons.
+//! Whose stream a gateway serves. `docs/internals/gateway.md` has the rules, and `journal/full-house.md` the reasons.
 //!
 //! A hello asks for a **place**. A newcomer gets one of the first [`Bounds::players`], when its turn in the
 //! [`Line`] has come. A player who resumes passes the line, and may use the reserve, up to [`Bounds::streams`].

@@ -3,7 +3,7 @@
 //! A vote is an ordinary action, signed with the Ed25519 key on the witness's card, for a citizen id
 //! that the game never uses. So its signature was checked before the tick, it is part of history,
 //! and anyone can get a proof of it. This lies outside the rules, so that it is the same in every
-//! version. `docs/amendments.md` has the bytes.
+//! version. `docs/reference/amendments.md` has the bytes.
 
 use crate::{
     Records, RecordsMut,

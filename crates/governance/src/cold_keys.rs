@@ -1,5 +1,5 @@
 //! A seat's **cold key** casts its ballots in place of the key on its card, and can give the seat to
-//! another card with no other vote. `docs/succession.md` has the bytes.
+//! another card with no other vote. `docs/reference/succession.md` has the bytes.
 //!
 //! The card's key adopts it, so a thief of that key could adopt one too. An adoption therefore needs a
 //! notice, which any other word of the card's key begins again. A thief can block the owner, but cannot

@@ -1,5 +1,5 @@
 //! What a seat can nominate. Its motions stand side by side, each until it is carried out, withdrawn
-//! or a month old. [`crate::election`] counts them, and `docs/succession.md` has the bytes.
+//! or a month old. [`crate::election`] counts them, and `docs/reference/succession.md` has the bytes.
 
 use crate::records::{tagged, untagged};
 use borsh::{BorshDeserializeBounded, BorshSerialize};

@@ -1,7 +1,8 @@
 //! Records the witnesses' votes to share old history, and their pledges of what they hold.
 //!
 //! Both are ordinary actions under reserved ids, like an amendment's votes. The state only records a
-//! pledge, and each witness judges for itself what the pledges allow. `docs/fragment-format.md` has the bytes.
+//! pledge, and each witness judges for itself what the pledges allow.
+//! `docs/reference/fragment-format.md` has the bytes.
 
 use crate::{
     Records, RecordsMut,

@@ -2,7 +2,7 @@
 //! an amendment's votes, and they write a [`CommitteeChange`], which then cannot be called off.
 //!
 //! An [`election`] makes any change. A [`Nomination`] and its [`Acceptance`] replace one seat: worlds
-//! have those in their histories, so they count for ever. `docs/succession.md` has the bytes.
+//! have those in their histories, so they count for ever. `docs/reference/succession.md` has the bytes.
 
 use crate::{
     Ballot, Records, RecordsMut,

@@ -1,4 +1,4 @@
-//! The bytes that cross between the engine and a module, as `docs/modules.md` specifies them.
+//! The bytes that cross between the engine and a module, as `docs/reference/modules.md` specifies them.
 //!
 //! The engine writes a [`Head`] at the module's `inbox`, and after it the game's parameters and the
 //! input, if those fit. Otherwise the module gets them with `take`. `run` returns the address of an [`Answer`].

@@ -1,4 +1,4 @@
-//! The bytes of history, as `docs/archive-format.md` gives them: frames, and segments made of frames.
+//! The bytes of history, as `docs/reference/archive-format.md` gives them: frames, and segments made of frames.
 //!
 //! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
 

@@ -1,4 +1,4 @@
-//! The bounds of `docs/assumptions.md` are exact: the promises hold at each, and break one step beyond it.
+//! The bounds of `docs/reference/assumptions.md` are exact: the promises hold at each, and break one step beyond it.
 
 use hollowmere_lab::{
     bots::record::What,

@@ -1,4 +1,4 @@
-//! The attack command itself, on a tiny scale. Only counts are asserted; `docs/lab.md` has the real runs.
+//! The attack command itself, on a tiny scale. Only counts are asserted; `docs/internals/lab.md` has the real runs.
 
 use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 

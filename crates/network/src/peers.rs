@@ -12,7 +12,7 @@ use hollowmere_protocol::{Committee, Epoch, Tick, WitnessId};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// What a peer can be blamed for. `docs/witnesses/timeouts.md` repeats this table.
+/// What a peer can be blamed for. `docs/internals/timeouts.md` repeats this table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Offence {
     /// A false, conflicting or malformed vote or certificate of the ordering engine.
@@ -304,7 +304,7 @@ mod tests {
 
     #[test]
     fn the_specification_lists_every_offence() {
-        let specification = include_str!("../../../docs/witnesses/timeouts.md");
+        let specification = include_str!("../../../docs/internals/timeouts.md");
         for offence in OFFENCES {
             let row = format!("| `{offence:?}` | {} s |", offence.duration().as_secs_f64());
             assert!(specification.contains(&row), "{row}");

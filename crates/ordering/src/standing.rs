@@ -2,7 +2,7 @@
 //!
 //! A disk that was restored from an image looks exactly like one that lost power. So nothing on the
 //! disk can raise a witness's standing, and nor can any number of answers from peers.
-//! `docs/restarts.md` has the same table as [`Evidence::standing`], and the argument for it.
+//! `docs/internals/restarts.md` has the same table as [`Evidence::standing`], and the argument for it.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};

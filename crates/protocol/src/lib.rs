@@ -1,4 +1,4 @@
-//! Every byte that a player verifies, and how to verify it. `docs/protocol.md` says the same in prose.
+//! Every byte that a player verifies, and how to verify it. `docs/reference/protocol.md` says the same in prose.
 //!
 //! This crate does no I/O and does not know the game: its verbs, outcomes, bodies and sights are
 //! opaque bytes here. Encodings are borsh, so each value has exactly one.

@@ -1,4 +1,4 @@
-//! Entities and pages that a stream names, wherever they are. `docs/protocol.md` specifies the bytes.
+//! Entities and pages that a stream names, wherever they are. `docs/reference/protocol.md` specifies the bytes.
 //!
 //! Every tick proves all of them anew, changed or not, so a gateway can neither hide a change nor show an old value.
 //! Both ends keep the last [`NamedState`], and a [`Named`] reply says only how the next one differs.

@@ -1,5 +1,5 @@
 //! What witnesses say in the certified state about sharing old history: their votes for it, and
-//! their pledges of the fragments that they hold. `docs/fragment-format.md` has the bytes.
+//! their pledges of the fragments that they hold. `docs/reference/fragment-format.md` has the bytes.
 
 use crate::{Committees, Hash, Tick, Upgrade, WitnessId};
 use borsh::{BorshDeserializeBounded, BorshSerialize};

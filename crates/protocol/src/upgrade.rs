@@ -1,5 +1,5 @@
 //! The numbered changes to what a tick computes or voters accept. A world takes them in order, each once
-//! every seat has pledged to it. `docs/upgrades.md` has the rule, and the steps to add one.
+//! every seat has pledged to it. `docs/reference/upgrades.md` has the rule, and the steps to add one.
 
 use crate::{Hash, Tick, encoding::hex_array};
 use std::fmt;

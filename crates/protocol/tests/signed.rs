@@ -39,7 +39,7 @@ fn only_a_quorum_on_this_very_header_certifies() {
     assert_eq!(altered.verify(founding), forged);
 }
 
-/// See `docs/assumptions.md`.
+/// See `docs/reference/assumptions.md`.
 #[test]
 fn a_quorum_of_old_keys_deceives_only_a_client_that_knows_no_later_committee() {
     let (thief, mut world) = (TestCommittee::of(64), TestCommittee::of(64));
@@ -61,7 +61,7 @@ fn the_founders_cannot_certify_for_another_epoch() {
     assert_eq!(verified, Err(CertificateError::UnknownEpoch { tick, epoch }));
 }
 
-/// Pins the bytes of `docs/protocol.md`, "Inputs and chance".
+/// Pins the bytes of `docs/reference/protocol.md`, "Inputs and chance".
 #[test]
 fn a_seed_counts_for_its_own_tick_and_only_beside_actions() {
     let committee = TestCommittee::of(4);

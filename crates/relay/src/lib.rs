@@ -1,4 +1,5 @@
-//! A relay serves players for one witness, without the state, the rules or a key. `docs/relay-feed.md` has the protocol.
+//! A relay serves players for one witness, without the state, the rules or a key.
+//! `docs/internals/relay-feed.md` has the protocol.
 //!
 //! The [`Relay`] holds every scene of the last few ticks, and only those records and receipts that its streams follow.
 //! It is the [`Feed`](hollowmere_gateway::Feed) of an ordinary gateway, which so makes the same bytes as a witness's.

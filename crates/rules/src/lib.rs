@@ -1,4 +1,4 @@
-//! The game: what each action does to the world. `docs/rules.md` specifies every byte.
+//! The game: what each action does to the world. `docs/reference/rules.md` specifies every byte.
 //!
 //! The rules are a pure function of the state, the tick number and the actions. They know nothing
 //! of clocks, hashes, keys, signatures or witnesses, and count in integers only.
@@ -13,7 +13,7 @@
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
 
 #![no_std]
-// Each of these has split or halted a real network: see docs/incidents.md. Clocks and hash maps
+// Each of these has split or halted a real network: see docs/internals/incidents.md. Clocks and hash maps
 // live in `std`, and `clippy.toml` bans them again in case that is ever linked.
 #![deny(
     clippy::arithmetic_side_effects,

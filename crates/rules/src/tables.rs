@@ -1,6 +1,6 @@
 //! All that the world is made of: goods, recipes, resources, creatures, regions and quests.
 //!
-//! This file is the only source. A test writes the page's copy and the tables of `docs/rules.md`
+//! This file is the only source. A test writes the page's copy and the tables of `docs/reference/rules.md`
 //! from it. A row's place is its tag on the wire, so rows are only ever appended, each with the
 //! version of the rules that adds it, and a row never changes once a world has used it.
 

@@ -1,4 +1,4 @@
-//! Runs a game's rules from a WebAssembly module. `docs/modules.md` is the specification.
+//! Runs a game's rules from a WebAssembly module. `docs/reference/modules.md` is the specification.
 //!
 //! Every call behaves as if it had a new instance, and its fuel and depth follow from the module's own
 //! instructions. So nothing that a call returns depends on the thread, the processor or Wasmtime's

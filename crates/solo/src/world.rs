@@ -1,4 +1,4 @@
-//! A world for a game's own unit tests. `docs/game-api.md` shows how to use it.
+//! A world for a game's own unit tests. `docs/reference/game-api.md` shows how to use it.
 
 use hollowmere_game::{Area, Context, Entity, EntityId, Game, WorldParams};
 use hollowmere_governance::amendment::{Amendment, SCHEDULE_ID, Schedule};

@@ -1,4 +1,5 @@
-//! How [metered](crate::Discipline::Metered) rules share a tick's fuel. `docs/modules.md` is the specification.
+//! How [metered](crate::Discipline::Metered) rules share a tick's fuel.
+//! `docs/reference/modules.md` is the specification.
 //!
 //! Each call knows its fuel before it begins, and no action's fuel depends on another turn. So turns
 //! still run side by side, and a flood cannot take what an honest action was promised. All that runs

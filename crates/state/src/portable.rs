@@ -1,5 +1,5 @@
 //! A whole state as plain entities, for the archive. This form holds only what the entities' hashes cover,
-//! so it outlasts any change to checkpoints or to the page file. `docs/archive-format.md` has the bytes.
+//! so it outlasts any change to checkpoints or to the page file. `docs/reference/archive-format.md` has the bytes.
 
 use crate::{
     Damaged, Disk, PageName, Snapshot, Store, Threads, World,

@@ -3,7 +3,7 @@
 use hollowmere_protocol::{Domain, Hash, SceneDelta, SightKey};
 use std::collections::BTreeMap;
 
-/// A scene's hash as `docs/protocol.md` defines it, with nothing incremental about it.
+/// A scene's hash as `docs/reference/protocol.md` defines it, with nothing incremental about it.
 pub fn plain_scene_hash(sights: &BTreeMap<SightKey, Vec<u8>>) -> Hash {
     fn node(sights: Vec<(SightKey, &Vec<u8>)>, depth: u32) -> (Hash, [u32; 2]) {
         let count = sights.iter().filter(|(key, _)| key.part() == 0).count() as u32;

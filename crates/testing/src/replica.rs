@@ -127,7 +127,7 @@ pub fn contents(world: &World, params: &rules::Params) -> MemoryStorage {
     storage
 }
 
-/// The roots as `docs/protocol.md` defines them, from contents alone and with none of our trees.
+/// The roots as `docs/reference/protocol.md` defines them, from contents alone and with none of our trees.
 pub fn roots_from_nothing(storage: &MemoryStorage, tick: u64) -> Roots {
     let mut entities = Vec::new();
     let mut scenes: BTreeMap<u32, BTreeMap<SightKey, Vec<u8>>> = BTreeMap::new();

@@ -1,4 +1,4 @@
-//! When to connect, to whom, and when to send an action: the state machine of `docs/client-policy.md`.
+//! When to connect, to whom, and when to send an action: the state machine of `docs/reference/client-policy.md`.
 //!
 //! Inputs and the time go in, and outputs come out. The policy knows no bytes and no proofs, and computes only with
 //! whole numbers, so the TypeScript and Python clients repeat the traces in `vectors/policy.jsonl` exactly.

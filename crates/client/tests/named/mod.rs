@@ -93,7 +93,7 @@ fn the_committed_vectors_of_named_entities_are_what_this_build_makes() {
     });
 
     let vectors = json!({
-        "about": "Cases for \"Named entities\" in docs/protocol.md, made by crates/client/tests/named. \
+        "about": "Cases for \"Named entities\" in docs/reference/protocol.md, made by crates/client/tests/named. \
             `root` is `entities` of the header that follows the frame. Each value is an id, a page's number and the bytes.",
         "replies": Vec::from_iter(replies),
         "lies_after_the_first_reply": lies,

@@ -1,4 +1,4 @@
-//! Everything that a gateway sends to players, in one order. `docs/gateway.md` has the rules.
+//! Everything that a gateway sends to players, in one order. `docs/internals/gateway.md` has the rules.
 //!
 //! Each tick begins a *round*, which visits every [`Stream`]. Whatever else a stream needs, it gets with a ticket, after
 //! the round. The [`Scheduler`] says which is next, and [`Delivery::step`] does it. Only short replies go at once.

@@ -35,7 +35,7 @@ pub(super) type Answer<T> = Result<Json<T>, Problem>;
         description = "A witness's public port. It serves certified ticks only, with proofs that \
             need only the founding record and /v1/handovers. Bytes are hex. \
             The proofs, and the WebSocket at \
-            /v1/stream, are specified in docs/protocol.md."
+            /v1/stream, are specified in docs/reference/protocol.md."
     ),
     components(schemas(json::Error))
 )]

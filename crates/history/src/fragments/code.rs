@@ -1,4 +1,4 @@
-//! The erasure code and its manifests, as `docs/fragment-format.md` specifies them. No I/O is done here.
+//! The erasure code and its manifests, as `docs/reference/fragment-format.md` specifies them. No I/O is done here.
 //!
 //! A pack is cut into stripes, and each stripe is coded to one block for each fragment. A stripe's blocks
 //! are the leaves of one Merkle tree, and the stripes' roots those of another, so each block proves

@@ -1,5 +1,6 @@
 //! Old history, shared between the seats: each keeps a fragment of each chapter, and any quarter of
-//! them restore it. `docs/shared-history.md` is the manual, and `docs/fragment-format.md` has the bytes.
+//! them restore it. `docs/reference/shared-history.md` is the manual, and
+//! `docs/reference/fragment-format.md` has the bytes.
 //!
 //! [`rules`] decides what may be deleted, `plan` what should be held, and [`code`] is the erasure code.
 //! None of them does I/O. `shelf` has the files, `exchange` serves and reads them without needing any

@@ -1,4 +1,4 @@
-//! When a witness may delete a copy of a chapter. `docs/shared-history.md` has the same rows as a table.
+//! When a witness may delete a copy of a chapter. `docs/reference/shared-history.md` has the same rows as a table.
 //!
 //! A copy goes only on a certified state in which no pledge names it, and in which the pledges that
 //! remain outlast the cheats and [`Limits::slack`] more seats. Take the newest state on which any honest

@@ -1,4 +1,4 @@
-//! The canonical, compact form of consecutive ticks' inputs and outcomes: `docs/archive-format.md`.
+//! The canonical, compact form of consecutive ticks' inputs and outcomes: `docs/reference/archive-format.md`.
 //!
 //! Every seat must compute the same bytes for years, so no compressor is used. Each signer's key is
 //! stored once in a pack, and so is each *shape*: what many actions have in common, such as their

@@ -23,7 +23,7 @@ pub struct Args {
 const RISK: &str = "This witness cannot tell its log from a backup. Vouch only if you know that, since \
     this key was last sure, it has run only on this log, and that this log was never put back from a \
     backup or a snapshot. A false vouch counts as a cheat and can fork the world, and a fork does not \
-    mend. Read docs/restarts.md. If you do know, add --not-from-a-backup";
+    mend. Read docs/troubleshooting.md. If you do know, add --not-from-a-backup";
 
 pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()> {
     let config = config.load()?;

@@ -1,5 +1,5 @@
 //! The control API of a dev world, which the page's buttons and `hollowmere dev stop` call.
-//! `docs/dev.md` describes it. Only the `dev` process serves it, and only on loopback.
+//! `docs/reference/dev.md` describes it. Only the `dev` process serves it, and only on loopback.
 
 use std::{net::IpAddr, sync::Arc};
 

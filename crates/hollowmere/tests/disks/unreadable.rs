@@ -14,7 +14,7 @@ async fn an_unreadable_state_is_whole_after_the_world_has_gone_on_without_it() {
     let reveal = hide_checkpoint(&world, 0);
     world.start_all().await;
     world.kill(0);
-    // As docs/state.md says.
+    // As docs/internals/state.md says.
     let put_back = r#"cd data/state/files && rm pages checkpoint-* &&
         for file in unreadable-1.*; do mv "$file" "${file#*.}"; done"#;
     shell(&world, 0, put_back);

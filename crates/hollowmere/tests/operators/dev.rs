@@ -1,4 +1,4 @@
-//! `hollowmere dev`, as `docs/dev.md` describes it.
+//! `hollowmere dev`, as `docs/reference/dev.md` describes it.
 
 use std::time::Duration;
 

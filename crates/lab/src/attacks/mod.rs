@@ -1,7 +1,7 @@
 //! Hostile players against the shipped program, with its default parameters and limits.
 //!
 //! Each attack gets a new world of four witnesses, in which honest players are already playing. Nothing is
-//! sent anywhere but to loopback. `docs/lab.md` describes the attacks and the report.
+//! sent anywhere but to loopback. `docs/internals/lab.md` describes the attacks and the report.
 
 mod addresses;
 mod attacker;

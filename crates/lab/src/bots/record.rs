@@ -1,4 +1,4 @@
-//! All that bots and observers sent and got. `docs/lab.md` gives the same layout in prose.
+//! All that bots and observers sent and got. `docs/internals/lab.md` gives the same layout in prose.
 
 use std::{
     fs::{self, File},

@@ -1,5 +1,5 @@
 //! All that the checker lets pass although it looks like a breach, or does not look at. Each is
-//! counted in the report, and `docs/lab.md` gives its reason.
+//! counted in the report, and `docs/internals/lab.md` gives its reason.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! `report.json`, in the terms of `docs/lab.md`. A time that is `null` is infinite.
+//! `report.json`, in the terms of `docs/internals/lab.md`. A time that is `null` is infinite.
 
 use std::{collections::BTreeMap, fmt};
 

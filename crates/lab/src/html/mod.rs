@@ -446,7 +446,10 @@ impl Page<'_> {
     }
 
     fn excuses(&self, html: &mut String) -> fmt::Result {
-        write!(html, "<h2>Excuses</h2><table><tr><th>As in docs/lab.md<th>times granted")?;
+        write!(
+            html,
+            "<h2>Excuses</h2><table><tr><th>As in docs/internals/lab.md<th>times granted"
+        )?;
         for (excuse, count) in &self.report.excuses.0 {
             write!(html, "<tr class=plain><td>{}<td>{count}", excuse.name())?;
         }

@@ -2,7 +2,7 @@
 //!
 //! A link is a QUIC connection between two seats' keys. Three things keep lost packets from costing
 //! time: a congestion window that only congestion shrinks (`window.rs`), a stream of their own for
-//! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/network.md`.
+//! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/internals/network.md`.
 
 mod callers;
 mod calls;

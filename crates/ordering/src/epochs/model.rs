@@ -1,7 +1,7 @@
 //! A model check of a hand-over: one seat cheats, and another changes hands, is added or is removed.
 //!
 //! The shipped [`Admission`] and [`Evidence`] decide in each epoch who votes freely. The rest is the
-//! rules of `docs/witnesses/hand-overs.md`, restated. Within an epoch the engine is taken on trust, so a
+//! rules of `docs/internals/hand-overs.md`, restated. Within an epoch the engine is taken on trust, so a
 //! tick has one cut there and a key that votes for it twice has forgotten. The cheat signs everything
 //! and shows any quorum to anybody at any time, so a quorum less one of honest signatures is enough to do
 //! harm. It may also fall silent for good, so a whole quorum of honest ones is needed to go on.

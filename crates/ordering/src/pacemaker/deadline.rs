@@ -1,4 +1,4 @@
-//! When a witness gives the present view up, and why. `docs/witnesses/timeouts.md` has the lengths.
+//! When a witness gives the present view up, and why. `docs/internals/timeouts.md` has the lengths.
 
 use super::{Facts, PULSE, Pacemaker, Reason, Term};
 use crate::{

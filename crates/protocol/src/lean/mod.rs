@@ -3,7 +3,7 @@
 //! Entries of one kind make a *table*, which is written column by column. A row that changes a held entry is named by that
 //! entry's place, and a column says only how its bytes differ from a guess, such as the held bytes. Nothing here knows
 //! the game. Like packing, this proves nothing: what [`expand`] returns is verified like any other delta.
-//! `docs/protocol.md` specifies the bits, and `journal/lean-updates.md` has the reasons.
+//! `docs/reference/protocol.md` specifies the bits, and `journal/lean-updates.md` has the reasons.
 
 mod bits;
 mod column;

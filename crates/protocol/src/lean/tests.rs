@@ -246,7 +246,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         json!({ "name": name, "right": hex::encode(right), "digest": digest, "wrong": hex::encode(wrong) })
     });
     let vectors = json!({
-        "about": "Lean scenes (docs/protocol.md), made by crates/protocol/src/lean/tests.rs. \
+        "about": "Lean scenes (docs/reference/protocol.md), made by crates/protocol/src/lean/tests.rs. \
             A digest is the first 4 bytes of H(page, the entries), before they are checked as a delta. \
             Word n of `damaged` is the digest once bit n % 8 of byte n is flipped, or - if that is refused. \
             The edges apply to what the first scene holds, and each `wrong` must be refused.",

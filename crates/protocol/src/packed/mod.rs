@@ -1,7 +1,7 @@
 //! An [`Update`] without what the update before it on the same connection has said.
 //!
 //! Packing is only compression. It trusts nothing and proves nothing: what comes out of [`Packing::unpack`] is
-//! verified like any other update. `docs/protocol.md` specifies the bytes.
+//! verified like any other update. `docs/reference/protocol.md` specifies the bytes.
 
 mod changes;
 mod entries;

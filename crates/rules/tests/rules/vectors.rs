@@ -210,7 +210,8 @@ json!({ "tick": story.now, "seed": seed, "book_id": book_id, "head_id": head_id,
 #[test]
 fn the_committed_vectors_are_what_the_rules_give() {
     let params = Params(WorldParams::derive(0x1234_5678_9abc, 60, 800, 1));
-    let about = "See docs/rules.md. In terrain_rows . is grass, = road, ~ water and # a boulder.";
+    let about =
+        "See docs/reference/rules.md. In terrain_rows . is grass, = road, ~ water and # a boulder.";
     let mut text = format!("{{\n\"about\": {},\n\"params\": {}", json!(about), json!(params.0));
     // One example to a line, so that a change shows as a small diff.
     for (name, examples) in

@@ -1,4 +1,4 @@
-//! What `docs/modules.md` promises. Run `cargo xtask modules` first, which builds the two games.
+//! What `docs/reference/modules.md` promises. Run `cargo xtask modules` first, which builds the two games.
 
 mod amendments;
 mod hollowmere;

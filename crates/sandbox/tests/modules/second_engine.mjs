@@ -1,4 +1,4 @@
-// A second engine for modules of rules, on V8. It follows docs/modules.md and shares no code with the
+// A second engine for modules of rules, on V8. It follows docs/reference/modules.md and shares no code with the
 // sandbox: it adds its own meter to a module, and gives every call a new instance.
 //
 // Usage: node second_engine.mjs JOBS.json

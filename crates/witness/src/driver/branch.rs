@@ -80,7 +80,7 @@ mod tests {
         assert!(finds_the_fork_beside_sources_that_have_only(Tick(2)));
     }
 
-    /// See `docs/assumptions.md`.
+    /// See `docs/reference/assumptions.md`.
     #[test]
     fn a_fork_beyond_a_tick_that_no_source_gives_looks_like_a_hole() {
         assert!(!finds_the_fork_beside_sources_that_have_only(Tick(3)));

@@ -116,7 +116,7 @@ fn one_true_folder_shows_any_other_log_to_be_old() {
     }
 }
 
-/// The exception is the assumption of docs/restarts.md: every folder went back together.
+/// The exception is the assumption of docs/internals/restarts.md: every folder went back together.
 #[test]
 fn a_false_vouch_counts_only_if_no_folder_is_unreadable_and_the_archive_is_as_old_as_the_log() {
     for start in Start::all().filter(|it| matches!(it.log, Old | Used) && !it.is_log_old()) {

@@ -1,5 +1,5 @@
 //! Records `vectors/policy.jsonl`: the policy among pretend witnesses whose moods change at random, or by a story.
-//! `UPDATE_VECTORS=1` rewrites the file. `docs/client-policy.md` has its format.
+//! `UPDATE_VECTORS=1` rewrites the file. `docs/reference/client-policy.md` has its format.
 
 mod stories;
 

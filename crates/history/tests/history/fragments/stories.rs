@@ -90,7 +90,7 @@ fn nothing_goes_before_the_world_has_chosen_nor_in_a_halt_nor_after_a_stop() {
     });
 }
 
-/// See `docs/assumptions.md`.
+/// See `docs/reference/assumptions.md`.
 #[test]
 fn shared_ticks_outlast_the_loss_of_all_seats_but_a_quarter_and_of_no_more() {
     simulate(|context| async move {
