@@ -1,7 +1,7 @@
 // An owner against its own guardian, in real Chromium against real witness processes.
 
 import { expect, onTestFinished, test } from "vitest";
-import { fingerprint, Key, liveKey, lookUpGuard } from "../src/client/index.ts";
+import { claimRecovery, fingerprint, Key, liveKey, lookUpGuard } from "../src/client/index.ts";
 import { DEVICES, fitsTheScreen, friend } from "./guarded.ts";
 import { Stage } from "./stage.ts";
 
@@ -54,7 +54,7 @@ test.each(DEVICES)(
 
     await ada.press("Cancel it");
     await ada.page.getByText(WARNING).waitFor({ state: "detached" });
-    expect((await stealer.act({ type: "claim_recovery" }, { lifeTicks: 5 })).type).toBe("expired");
+    expect(await claimRecovery(stage.world, citizen, thief)).toBe(null);
     expect(await guardOf(citizen)).toMatchObject({ recoveries: [], guardians: { needed: 1 } });
   },
 );
