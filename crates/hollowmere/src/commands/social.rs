@@ -2,12 +2,12 @@
 
 use super::look;
 use crate::playing::{Visit, words};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use hollowmere_bot::social::{Member, Social};
 use hollowmere_client::Name;
 use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
-use hollowmere_protocol::{EntityId, Founding, Header, PageProof};
+use hollowmere_protocol::{EntityId, Founding, Header, PageProof, Tick};
 use hollowmere_rules::{
     VERSION_SOCIAL, Verb,
     social::{HANDLE_RULE, Refusal, to_handle},
@@ -61,7 +61,7 @@ pub struct Several {
 }
 
 #[derive(Clone)]
-enum Who {
+pub enum Who {
     Id(EntityId),
     Handle(String),
 }
@@ -88,7 +88,7 @@ fn handle(text: &str) -> Result<String, &'static str> {
     to_handle(text).ok_or(HANDLE_RULE)
 }
 
-fn who(text: &str) -> Result<Who, &'static str> {
+pub fn who(text: &str) -> Result<Who, &'static str> {
     text.parse().map(Who::Id).or_else(|_| handle(text).map(Who::Handle))
 }
 
@@ -135,6 +135,14 @@ impl Lookups<'_> {
     }
 }
 
+/// An id needs no lookup, and so will do in any game.
+pub async fn id_of(visit: &Visit, who: &Who) -> anyhow::Result<EntityId> {
+    if matches!(who, Who::Handle(_)) {
+        visit.check_game()?;
+    }
+    Lookups(visit).id(who).await
+}
+
 pub async fn verb(visit: &Visit, deed: &Deed) -> anyhow::Result<Vec<u8>> {
     visit.check_game()?;
     if visit.founding.rules_version < VERSION_SOCIAL {
@@ -149,7 +157,13 @@ pub async fn verb(visit: &Visit, deed: &Deed) -> anyhow::Result<Vec<u8>> {
     let verb = match deed {
         Deed::Handle { handle } => Verb::ClaimHandle { handle: handle.clone() },
         Deed::Write { handle, text } => {
-            lookups.get(handle).await?.letter(&visit.founding, visit.citizen()?.citizen, text)?
+            let to = lookups.get(handle).await?;
+            ensure!(
+                visit.is_recent(Tick(to.tick)),
+                "nothing was sent: no witness proved which keys @{handle} has now, and one of tick {} may have been revoked",
+                to.tick
+            );
+            to.letter(&visit.founding, visit.citizen()?.citizen, text)?
         }
         Deed::Visit(it) => Verb::Visit { citizen: lookups.id(&it.who).await? },
         Deed::Befriend(it) | Deed::Unfriend(it) => {

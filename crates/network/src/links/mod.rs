@@ -2,7 +2,7 @@
 //!
 //! A link is a QUIC connection between two seats' keys. Three things keep lost packets from costing
 //! time: a congestion window that only congestion shrinks (`window.rs`), a stream of their own for
-//! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/network.md`.
+//! votes (`streams.rs`), and parity in place of resending (`parity.rs`). See `docs/internals/network.md`.
 
 mod callers;
 mod calls;
@@ -14,6 +14,7 @@ mod link;
 mod loss;
 mod parity;
 mod quic;
+pub mod relay_stamps;
 mod report;
 mod roster;
 mod stamps;
@@ -63,7 +64,8 @@ use twins::Twins;
 
 /// The versions of the protocol between witnesses that this build speaks, newest first. There is one for
 /// each upgrade, so the version of a link tells the newest upgrade that both ends have.
-pub const VERSIONS: &[&str; Upgrade::NEWEST.0 as usize] = &["hollowmere/3", "hollowmere/2"];
+pub const VERSIONS: &[&str; Upgrade::NEWEST.0 as usize] =
+    &["hollowmere/4", "hollowmere/3", "hollowmere/2"];
 /// No witness sends a longer datagram.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);

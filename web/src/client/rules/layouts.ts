@@ -3,6 +3,7 @@
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
 import { ACCOUNT_OUTCOMES, ACCOUNT_VERB_TAGS, ACCOUNT_VERBS, RawRecord, type Account } from "../protocol/records.ts";
+import { withRecovery } from "../protocol/recovery.ts";
 import { SOCIAL_BODIES, SOCIAL_BODY_TAGS, SOCIAL_PAGE_TAGS, SOCIAL_PAGES } from "../social/layouts.ts";
 import { frozen } from "../values.ts";
 import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
@@ -121,7 +122,7 @@ const verbs = {
   letter: { to: b.u32, sealed: b.bytes },
   visit: { citizen: b.u32 },
 };
-export const Verb = b.union(verbs, VERB_TAGS);
+export const Verb = withRecovery(b.union(verbs, VERB_TAGS));
 export type Verb = b.Of<typeof Verb>;
 
 // prettier-ignore

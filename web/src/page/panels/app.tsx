@@ -14,6 +14,7 @@ import { Explorer } from "./explorer.tsx";
 import { Folded } from "./folded.tsx";
 import { Friends } from "./friends.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
+import { Guardians } from "./guardians.tsx";
 import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
 import { Keys, SignIn } from "./keys.tsx";
 import { Correspondence, unreadCount } from "./letters.tsx";
@@ -41,6 +42,7 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   friends: { label: "Friends", Body: Friends },
   letters: { label: "Letters", Body: Correspondence },
   keys: { label: "Keys", Body: Keys },
+  guardians: { label: "Guardians", Body: Guardians },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };
 const DOCK = [
@@ -154,7 +156,7 @@ function Dock({ game }: Props) {
 
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
-  const [hasAsked, setBack] = useState(game.formerCitizens.length > 0);
+  const [hasAsked, setBack] = useState(game.formerCitizens.length + game.guardianship.requests.length > 0);
   const isBack = hasAsked || Boolean(game.offeredCode);
   const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const isValid = isValidText(plainText(name), NAME_BYTES_MAX);
