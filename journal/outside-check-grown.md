@@ -1,7 +1,7 @@
 # The outside check of the grown system
 
 **Question.** Do the promises hold for real clients, now that there are relays, spectators, modules, guardians, lean updates and a brake?
-**Answer.** No run showed a fork, a lost tick, a false fate or a wrong view. One promise breaks: a door that says `busy` at random makes some actions expire. One run missed the 10 s after an overload.
+**Answer.** No run showed a fork, a lost tick, a false fate or a wrong view. Three promises about time break: a door that says `busy` at random makes some actions expire, three of six overloads took over 10 s to end, and one tick was late after a restart on a shared core.
 
 The check was written by somebody who wrote none of the product. Its scripts are not in this repository. They grew from an earlier stress test, and [the users' audit](../audit/users/README.md) is the check that ships.
 
@@ -72,13 +72,15 @@ The machine was shared, so its load is given. Trials that a row does not name un
 | the same | 7f63d39f | about 50 | the same, with the new owner | |
 | 6 | version 5, with the clients of 3e2db94f | 30 to 110 | `liars`, one lying door, `guardians`, `upgrade` | **service** in `liars`: 5 expired |
 | 11 | about 14bddaa3 | 130 to 260 | `guardians`, `upgrade`, `storm`, `halts`, and `modules` on one core | **2 s**, **recovery** and modules in `modules`: see below |
+| 11 | about 14bddaa3 | 60 to 90 | `modules` on two cores, `lean`, `relays`, `folders` | |
+| 14 | version 5, with the clients of 3e2db94f | 30 to 60 | `rush`, `uplink` | **overload**: 75.6% in time after the faults in `rush`, and 97.9% after the crowd in `uplink`. **2 s** in `rush`: one tick took 2.56 s |
 
 ## Finds
 
 1. **A door that says `busy` to a random half keeps its player.** The new clients took it for a full world, stayed for 30 to 90 ticks, and let a fifth or more of their actions expire. 6df7ebea's clients leave at once, and lost none.
    With the clients of 3e2db94f, 5 actions expire where 147 did, and waits still reach 12 s. It remains a known issue.
 2. **A cancellation undid the removal of false guardians,** and **a revoked key could still claim.** Both were found by reading, and are mended in 7f63d39f.
-3. **After a crowd on full links, players needed about 14 s** to be normal in one run of two. Those who leave stay connected until their actions have fates, which prolongs the load.
+3. **After a crowd on full links, players needed about 14 s** to be normal in one run of three, and over 10 s in another. Those who leave stay connected until their actions have fates, which prolongs the load.
 4. **A relay whose own uplink is full sends all its players away** every 4 to 8 s. A relay did not measure its link. [It does now](relay-uplink.md).
 5. **A module that is slow to compile can stall its first tick.** Five nodes compiled one near the limits on a single busy core, and the tick, 45 s after the vote, came 29 s late. A wiped witness then needed 30 s. The reference says that the tick waits. On two cores no tick took over 0.7 s.
 6. **The protocol did not say that an empty sight 0 hides a citizen.** It does now.
@@ -87,7 +89,8 @@ The machine was shared, so its load is given. Trials that a row does not name un
 
 **The hostile games made no tick late.** The slowest took 1.14 s, in a flood of endless loops. The default cap on four cores was not tried.
 **The three halts by modules are gone:** `amend` refuses the version of 4 billion and the slow `br_table` at once, and a node that may not compile does not start.
-**No overload fed itself.** The slowest tick with a healthy quorum took 1.12 s. Goodput fell to between a tenth and two fifths of the best while a witness died and all paused in a rush, and was normal within 10 s after.
+**No overload fed itself for good.** While a witness died and all paused in a rush, goodput fell to between a tenth and a third of the best. In two runs of three it was normal within 10 s after.
+In the third, up to two fifths of the actions expired for 14 s more although ticks were on time, and one gateway sent players away. The cause is not known. That run also had the late tick: four witnesses that restarted together on one core needed 12.5 s to be on the clock.
 
 ## Where the check itself was wrong
 
