@@ -24,6 +24,7 @@ pub use resolver::Resolver;
 pub use sockets::{Network, Sockets, connect, probe};
 pub use uplink::{MARK_EVERY, Mark, Reading, Uplink, clock_start, moment};
 
+pub mod probe;
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
 

@@ -105,7 +105,7 @@ impl Wants {
             Wanted::Cut(digest) => Name::Cut(digest),
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
-        let ask_at = now + GRACE;
+        let ask_at = now + if matches!(wanted, Wanted::Cut(_)) { GRACE } else { Duration::from_millis(hollowmere_network::knob!("GRACE", 15.0) as u64) };
         // While sweeps go on, a single try would only take budget from the more urgent batches.
         let is_asked = holder.is_none() && now < self.sweep_at;
         let new = Want {
@@ -225,6 +225,7 @@ impl Wants {
                     }
                     peers.extend(likely.sample(rng, count));
                 }
+                hollowmere_network::probe::add("asked", 1);
                 for peer in peers {
                     asks.entry(peer).or_default().push(want.wanted);
                 }
@@ -240,6 +241,7 @@ impl Wants {
             let is_helper =
                 |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
             let is_behind = lacking_lanes.count() > self.lane_count / 2;
+            hollowmere_network::probe::add("swept", swept.len() as u64);
             Self::sweep(swept, is_behind, is_helper, rng, &mut asks);
         }
         asks

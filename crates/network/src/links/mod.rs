@@ -203,6 +203,7 @@ impl Links {
         if epoch > self.roster.newest {
             self.follow_committees(now);
         }
+        crate::probe::add(match (channel, to) { (Channel::Asks, _) => "out_asks", (Channel::Batches, To::All) => "out_lane", (Channel::Batches, _) => "out_copies", _ => "out_other" }, message.len() as u64);
         let frame = streams::frame(channel as u8, message);
         self.has_broadcast |= to == To::All;
         for peer in self.roster.peers.values() {

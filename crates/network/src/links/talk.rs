@@ -63,6 +63,7 @@ impl Links {
 
     /// Only the process that is talked to is heard, and only in the epochs in which it has a seat.
     fn deliver(&self, handle: ConnectionHandle, channel: Channel, message: Bytes) -> Option<()> {
+        crate::probe::add(["in_votes","in_votes","in_votes","in_cuts","in_batches","in_votes","in_asks"][channel as usize], message.len() as u64);
         let link = &self.table[handle];
         let (key, process) = (link.key?, link.process()?);
         let seat = self.roster.seat_of(&key, envelope::epoch_of(&message))?;

@@ -77,7 +77,7 @@ impl ControllerFactory for Windows {
 }
 
 fn floor_bytes(least: Duration) -> f64 {
-    FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64())
+    FLOOR_BYTES_MIN.max(crate::knob!("FLOOR", FLOOR_BYTES_PER_S) * least.as_secs_f64())
 }
 
 fn copy_of(connection: &Connection) -> Box<Window> {
@@ -166,11 +166,12 @@ impl Round {
     fn congestion(&self, least: Duration, may_be_a_burst: bool) -> Option<f64> {
         let sent_bytes = self.sent_bytes();
         if self.lost_bytes > LOSS_MAX * sent_bytes + 3.0 * PACKET {
+            crate::probe::add("by_loss", 1);
             return Some(self.acked_bytes / sent_bytes);
         }
         let queue_max = if self.lost_bytes > 0.0 { QUEUE_WITH_LOSS_MAX } else { QUEUE_MAX };
         (!may_be_a_burst && self.quickest > least + queue_max)
-            .then(|| least.div_duration_f64(self.quickest))
+            .then(|| { crate::probe::add(if self.quickest > least + QUEUE_MAX { "by_queue" } else { "by_both" }, 1); least.div_duration_f64(self.quickest) })
     }
 }
 
@@ -185,7 +186,8 @@ impl Window {
     fn note_choking(&mut self, round: &Round, least: Duration, now: Instant) {
         self.choked_at.take_if(|at| now >= *at + CHOKE_MEMORY);
         self.narrowed_at.take_if(|at| now >= *at + NARROW_MEMORY);
-        if round.is_choked(least) && self.choked_at.replace(now).is_some() {
+        if round.is_choked(least) && self.choked_at.replace(now).is_some() && crate::knob!("NARROW", 1.0) > 0.0 {
+ crate::probe::add("narrowed", 1);
             self.bytes = self.bytes.min(round.sent_bytes().max(floor_bytes(least)));
             self.narrowed_at = Some(now);
         }
@@ -194,7 +196,8 @@ impl Window {
     fn note_depth(&mut self, round_trip: Duration, now: Instant) {
         let is_deep = round_trip.saturating_sub(self.least[0].min(self.least[1])) > QUEUE_DEEP;
         self.deep_since = is_deep.then(|| self.deep_since.unwrap_or(now));
-        if self.deep_since.is_some_and(|since| now >= since + DEEP_TIME_MIN) {
+        if self.deep_since.is_some_and(|since| now >= since + DEEP_TIME_MIN) && crate::knob!("NARROW", 1.0) > 0.0 {
+ crate::probe::add("deep", 1);
             self.bytes = self.bytes.min(FLOOR_BYTES_MIN);
             (self.choked_at, self.narrowed_at) = (Some(now), Some(now));
             self.shrunk_at.get_or_insert(now);
@@ -229,7 +232,7 @@ impl Window {
             (None, None, true) => resting.max(self.bytes * 1.5),
             (None, None, false) => resting.max(self.bytes),
             (None, Some(_), true) if self.bytes < floor_bytes(least) => self.bytes * 1.05 + PACKET,
-            (None, Some(_), true) => self.bytes * 1.05,
+            (None, Some(_), true) => self.bytes * if self.bytes < resting && self.narrowed_at.is_none() { crate::knob!("GROW", 1.05) } else { 1.05 },
             (None, Some(_), false) if self.narrowed_at.is_some() => self.bytes,
             (None, Some(_), false) => resting.min(self.bytes * 1.25).max(self.bytes),
         };

@@ -152,6 +152,7 @@ impl Driver {
                 && let Some(network) = self.network.upgrade()
             {
                 *network.reports.lock() = self.links.reports();
+ crate::probe::dump(&network.reports.lock());
                 report_at = now + REPORT_EVERY;
                 let wanted = self.links.seat_count();
                 if wanted > self.seat_count && self.sockets.grow_to(wanted).is_ok() {
@@ -165,6 +166,8 @@ impl Driver {
                 *network.backlogs.lock() = self.links.backlogs();
                 backlogs_at = now + BACKLOGS_EVERY;
             }
+            crate::probe::max("turn_ms", now.elapsed().as_millis() as u64);
+ crate::probe::max("most", most_received as u64);
             if (1..BUSY_DATAGRAMS).contains(&most_received) && readable.is_empty() {
                 interrupting = self.handed.recv_timeout(now + REST - Instant::now()).ok();
             }

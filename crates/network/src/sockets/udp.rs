@@ -24,7 +24,7 @@ use std::{
 const BUFFER_BYTES: usize = 1 << 20;
 /// The kernel joins a peer's datagrams up to this length.
 const JOINED_BYTES_MAX: usize = 64 << 10;
-const SHARING_MAX: usize = 32;
+const SHARING_MAX: usize = 256;
 
 struct Socket {
     inner: socket2::Socket,
@@ -81,7 +81,7 @@ impl Sockets {
 
     pub(super) fn grow_to(&self, witness_count: usize) -> io::Result<()> {
         let mut listening = self.listening.lock();
-        for index in listening.len()..witness_count.min(SHARING_MAX) {
+        for index in listening.len()..(if crate::knob!("SOCKETS", 0.0) > 0.0 { crate::knob!("SOCKETS", 0.0) as usize } else { witness_count.min(32) }) {
             let socket = Socket::bind(self.address, true)?;
             if let Some(registry) = self.registry.get() {
                 socket.register(registry, index)?;

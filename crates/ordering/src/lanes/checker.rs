@@ -81,6 +81,7 @@ impl<E: Runtime> Checker<E> {
     }
 
     pub fn push(&mut self, arrival: Arrival) {
+        hollowmere_network::probe::add("to_check", arrival.batch.actions.len() as u64);
         let turn = |place| place / TURN_WORK;
         let place = match self.waiting.iter().rfind(|(_, it)| it.batch.lane == arrival.batch.lane) {
             Some((place, last)) => place + last.batch.work.max(1),
@@ -103,6 +104,7 @@ impl<E: Runtime> Checker<E> {
             if !hurry && now < due {
                 return Some(due);
             }
+            hollowmere_network::probe::max("unchecked", waiting as u64);
             let share = waiting.div_ceil(self.threads - self.running.len());
             let least = if hurry { POOL_ACTIONS_MIN } else { POOL_ACTIONS_MIN_AT_LEISURE };
             let pool_size = share.clamp(least, POOL_ACTIONS_MAX);
