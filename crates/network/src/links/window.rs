@@ -71,6 +71,8 @@ impl ControllerFactory for Windows {
             choked_at: None,
             narrowed_at: None,
             deep_since: None,
+            former_bytes: 0.0,
+            has_returned: false,
             is_lifted: Arc::default(),
         })
     }
@@ -121,6 +123,8 @@ struct Window {
     narrowed_at: Option<Instant>,
     /// Since then, every packet that was acknowledged has met a deep queue.
     deep_since: Option<Instant>,
+    former_bytes: f64,
+    has_returned: bool,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
 }
@@ -193,6 +197,12 @@ impl Window {
         }
     }
 
+    fn note_shrinking(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_returned) {
+            self.former_bytes /= 2.0;
+        }
+    }
+
     fn note_depth(&mut self, round_trip: Duration, now: Instant) {
         let is_deep = round_trip.saturating_sub(self.least[0].min(self.least[1])) > QUEUE_DEEP;
         self.deep_since = is_deep.then(|| self.deep_since.unwrap_or(now));
@@ -211,6 +221,9 @@ impl Window {
         }
         self.least[0] = self.least[0].min(round.quickest);
         let least = self.least[0].min(self.least[1]);
+        if self.shrunk_at.is_none_or(|at| now >= at + Duration::from_secs(crate::knob!("CALM", 5.0) as u64)) && self.narrowed_at.is_none() && round.quickest <= least + QUEUE_WITH_LOSS_MAX {
+            (self.former_bytes, self.has_returned) = (self.former_bytes.max(self.bytes).min(RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64())), false);
+        }
         self.note_choking(&round, least, now);
         // Links that share a narrow path find their shares as TCP flows do: each yields to any
         // overflow, and then regains a packet in each round.
@@ -224,15 +237,23 @@ impl Window {
         }
         let may_be_a_burst = !was_used && now < self.drained_at + BURST_TIME_MAX;
         let congestion = round.congestion(least, may_be_a_burst).or(must_yield.then_some(1.0));
+        let is_clear = congestion.is_none() && round.quickest <= least + Duration::from_millis(crate::knob!("CLEAR", 15.0) as u64);
+        if congestion.is_some() {
+            self.note_shrinking(now);
+        }
+        let is_returning = is_clear && was_used && self.bytes < self.former_bytes && crate::knob!("BACK", 1.0) > 1.0;
+        self.has_returned |= is_returning;
+        let growth = 1.05;
         let bytes = match (congestion, self.shrunk_at, was_used) {
             (Some(share), ..) => {
                 self.shrunk_at = Some(now);
                 self.bytes * (0.8 * share).max(0.4)
             }
+            _ if is_returning => self.former_bytes.min(self.bytes * crate::knob!("BACK", 1.0)),
             (None, None, true) => resting.max(self.bytes * 1.5),
             (None, None, false) => resting.max(self.bytes),
-            (None, Some(_), true) if self.bytes < floor_bytes(least) => self.bytes * 1.05 + PACKET,
-            (None, Some(_), true) => self.bytes * if self.bytes < resting && self.narrowed_at.is_none() { crate::knob!("GROW", 1.05) } else { 1.05 },
+            (None, Some(_), true) if self.bytes < floor_bytes(least) => self.bytes * growth + PACKET,
+            (None, Some(_), true) => self.bytes * growth,
             (None, Some(_), false) if self.narrowed_at.is_some() => self.bytes,
             (None, Some(_), false) => resting.min(self.bytes * 1.25).max(self.bytes),
         };

@@ -230,3 +230,22 @@ fn a_deep_queue_on_the_path_shows_as_a_backlog_within_four_seconds() {
     let backlogs = net.links(0).backlogs();
     assert!(backlogs.iter().all(|it| it.2.time() > ms(250)), "{backlogs:?}");
 }
+
+/// A leader that is asked for many copies at once has such a queue, and so has a host that stalls.
+#[test]
+fn a_busy_lane_has_no_backlog_six_seconds_after_a_deep_queue() {
+    let mut net = behind_a_thin_uplink(100.0);
+    net.bottlenecks.insert(0, Bottleneck::new(100.0, ms(5_000)));
+    offer(&mut net, 20.0, 2);
+    for bytes in [22_000_000, 11_000_000] {
+        net.bottlenecks.get_mut(&0).unwrap().pass(net.now, bytes);
+        offer(&mut net, 20.0, 1);
+    }
+    println!("RECOV {:?}", net.links(0).reports().iter().map(|it| it.window_bytes).collect::<Vec<_>>());
+    let seconds = (1..60).find(|_| {
+        offer(&mut net, 20.0, 1);
+        net.links(0).backlogs().iter().all(|it| it.2.bytes == 0)
+    });
+    println!("RECOVERY {seconds:?}");
+    assert!(seconds.is_some_and(|it| it <= 6), "{seconds:?}");
+}
