@@ -58,6 +58,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
 | [one-click](one-click.md) | Does a click get as much from a tick as a script? |
+| [walking](walking.md) | How does a key get an answer at once, when the citizen moves only with a tick? |
+| [folding-floods](folding-floods.md) | How does a conversation stay readable beside a spam script? |
+| [passkeys](passkeys.md) | How does a citizen outlive its browser? |
 | [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
 | [what-the-page-stores](what-the-page-stores.md) | Which world may a link choose, and what outlives a reload or a full storage? |
 | [python-client](python-client.md) | How small can a client be that still verifies everything? |
@@ -108,6 +111,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [replay](replay.md) | How does a witness that slept gain on the world? |
 | [pieces](pieces.md) | How does one tick come from many peers at once? |
 | [replay-speed](replay-speed.md) | How fast can all signatures of history be checked? |
+| [notices-and-live-tables](notices-and-live-tables.md) | How is an operator told once, and how does a Parquet table stay current in few files? |
 | [signing-again](signing-again.md) | Where do the seconds go after a restart or a pause, and when is a checkpoint due? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [explorer](explorer.md) | How does a stranger check a tick, an action or a citizen's past, through an index that may lie? |
@@ -543,4 +547,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
-| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | open |
+| [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | fixed |
