@@ -208,6 +208,9 @@ impl Policy {
                 let may_send = links.own().is_some() && first_tick <= links.newest + 1;
                 if sender.add(action, is_urgent, (life_ms, first_tick), may_send, now) {
                     links.submit(action);
+                    for pillion in sender.take_pillions(links.newest, now) {
+                        links.submit(pillion);
+                    }
                 }
                 return;
             }
@@ -218,7 +221,7 @@ impl Policy {
         links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
-            sender.handle_move(links.left_for == Why::Far);
+            sender.handle_move(links.left_for == Why::Far, now);
         }
         if (has_joined || is_news) && links.own().is_some() && !links.is_moving(now) {
             for action in sender.release(links.newest, now) {
