@@ -126,7 +126,16 @@ impl Link {
         self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX).await
     }
 
+    fn probe(&self) {
+        let it = self.0.stats().path;
+        crate::probe::max("l_rtt", it.rtt.as_millis() as u64);
+        crate::probe::max("l_inv", 1_000_000_000 / it.cwnd.max(1));
+        crate::probe::max("l_lost", it.lost_packets);
+    }
     async fn exchange(&self, request: &mut [Bytes], bytes_max: usize) -> Option<Bytes> {
+        self.probe();
+        crate::probe::add("l_asks", 1);
+        crate::probe::add("l_up", request.iter().map(|it| it.len() as u64).sum());
         self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
         let (mut send, mut receive) = self.0.open_bi().await.ok()?;
         send.write_all_chunks(request).await.ok()?;
@@ -147,6 +156,7 @@ impl Link {
     }
 
     async fn next_of(&self, requests_max: u32) -> Option<Request> {
+        self.probe();
         self.0.set_max_concurrent_bi_streams(requests_max.into());
         self.0.accept_bi().await.ok().map(|(send, receive)| Request(send, receive))
     }

@@ -44,6 +44,7 @@ impl Pacer {
                 clock.sleep(wait).await;
             }
             let piece = rest.split_to(rest.len().min(self.uplink.piece_bytes() as usize));
+            hollowmere_network::probe::max("pace", self.uplink.bytes_per_s() / 125_000);
             self.uplink.spend(piece.len() as u64, clock.now());
             self.sent_bytes.fetch_add(piece.len() as u64, Relaxed);
             Some((piece, (rest, turn)))

@@ -80,6 +80,7 @@ impl Relay {
             let read = move || Extract::read(&bytes, (ids, has_receipts), None, &header);
             let extract = self.unless_false(on(&self.workers.feed, read).await)?;
             self.held.send_modify(|held| Arc::make_mut(held).add(tick, extract));
+            hollowmere_network::probe::add("fetched", count);
             self.counters.lock().fetched_entities += count;
         }
         fetches.into_iter().for_each(|fetch| _ = fetch.answered.send(()));

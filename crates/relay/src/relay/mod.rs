@@ -138,6 +138,7 @@ impl Relay {
     async fn ask<T: BorshDeserializeBounded>(&self, request: Request, span: Duration) -> Option<T> {
         let answer = self.line.ask(Topic::Feed, encode(&request).into());
         let answer = within(&*self.clock, span, answer).await??;
+        hollowmere_network::probe::add("l_down", answer.len() as u64);
         *self.heard_at.lock() = self.clock.now();
         self.counters.lock().feed_bytes += answer.len() as u64;
         decode(&answer).ok()

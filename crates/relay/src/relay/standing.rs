@@ -68,6 +68,9 @@ impl Relay {
                 }
                 differs
             });
+            hollowmere_network::probe::max("pulse_ms", (self.clock.now() - asked_at).as_millis() as u64);
+            hollowmere_network::probe::add(if is_current { "cur" } else { "not" }, 1);
+            if asked_at.as_ms() / 500 != (self.clock.now() + PULSE_GAP).as_ms() / 500 { hollowmere_network::probe::dump(&[]); }
             self.clock.sleep(PULSE_GAP).await;
         }
     }

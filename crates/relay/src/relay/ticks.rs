@@ -123,9 +123,15 @@ impl Relay {
             let (tick, previous) = (header.tick.next(), header.state_hash());
             (Request::Next { tick, previous, ids: Ids::new(&ids), base }, ids)
         };
+        let t0 = std::time::Instant::now();
         let (next, ids) = self.await_tick(request).await?;
+        hollowmere_network::probe::max("next_ms", t0.elapsed().as_millis() as u64);
+        hollowmere_network::probe::max("ids", ids.len() as u64);
+        let t0 = std::time::Instant::now();
         let (last, threads) = (last.clone(), self.workers.feed.clone());
         let outcome = on(&self.workers.feed, move || last.next(next, ids, &threads)).await;
+        hollowmere_network::probe::max("apply_ms", t0.elapsed().as_millis() as u64);
+ hollowmere_network::probe::add("ticks", 1);
         let outcome = outcome.ok_or(Gap::False)?;
         self.upcoming.send_replace(Some(outcome.clone().into()));
         Ok(outcome)
