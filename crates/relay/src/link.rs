@@ -64,6 +64,8 @@ impl Line for Slot {
     }
 
     fn ask(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
-        Box::pin(async move { self.get()?.ask_witness(topic.name(), request).await })
+        // All players wait for the feed, so none of their actions may hold up a request for it.
+        let is_urgent = matches!(topic, Topic::Feed);
+        Box::pin(async move { self.get()?.ask_witness(topic.name(), request, is_urgent).await })
     }
 }

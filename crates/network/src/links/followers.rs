@@ -7,7 +7,10 @@
 //! A request is `topic length (u8) || topic || body length (u32) || body`, and an answer is
 //! `length (u32) || body`. A stream is reset in place of an answer that is refused.
 
-use super::{tls, window::Windows};
+use super::{
+    tls,
+    window::{self, Windows},
+};
 use crate::Peers;
 use bytes::Bytes;
 use futures::{
@@ -118,12 +121,14 @@ impl Link {
 
     /// The same for the very bytes of a request.
     pub async fn ask_framed(&self, request: &mut [Bytes]) -> Option<Bytes> {
-        self.exchange(request, Peers::BODY_BYTES_MAX).await
+        self.exchange(request, Peers::BODY_BYTES_MAX, false).await
     }
 
     /// As [`Self::ask`], for a relay: its witness's answers may be as long as the largest crowd.
-    pub async fn ask_witness(&self, topic: &str, body: Bytes) -> Option<Bytes> {
-        self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX).await
+    /// An urgent request passes the others that wait.
+    pub async fn ask_witness(&self, topic: &str, body: Bytes, is_urgent: bool) -> Option<Bytes> {
+        window::make_firm(self.0.congestion_state());
+        self.exchange(&mut framed(topic, body)?, FEED_BYTES_MAX, is_urgent).await
     }
 
     fn probe(&self) {
@@ -132,12 +137,18 @@ impl Link {
         crate::probe::max("l_inv", 1_000_000_000 / it.cwnd.max(1));
         crate::probe::max("l_lost", it.lost_packets);
     }
-    async fn exchange(&self, request: &mut [Bytes], bytes_max: usize) -> Option<Bytes> {
+    async fn exchange(
+        &self,
+        request: &mut [Bytes],
+        bytes_max: usize,
+        is_urgent: bool,
+    ) -> Option<Bytes> {
         self.probe();
         crate::probe::add("l_asks", 1);
         crate::probe::add("l_up", request.iter().map(|it| it.len() as u64).sum());
         self.0.set_receive_window(ANSWERS_WINDOW_BYTES.into());
         let (mut send, mut receive) = self.0.open_bi().await.ok()?;
+        send.set_priority((is_urgent && crate::knob!("FIRST", 1.0) > 0.0).into()).ok()?;
         send.write_all_chunks(request).await.ok()?;
         send.finish().ok()?;
         let length = read_length(&mut receive).await.filter(|&it| it <= bytes_max)?;
@@ -151,6 +162,7 @@ impl Link {
 
     /// The same for a relay, which asks for all of its players.
     pub async fn next_request_of_relay(&self) -> Option<Request> {
+        window::make_firm(self.0.congestion_state());
         self.0.set_receive_window(RELAY_UNREAD_BYTES_MAX.into());
         self.next_of(RELAY_REQUESTS_MAX).await
     }

@@ -41,6 +41,9 @@ const CHOKE_MEMORY: Duration = Duration::from_secs(3);
 /// For so long, the window of a narrow path grows only by use. Links share their uplink, and the
 /// bursts of one that stood wide open would choke the others.
 const NARROW_MEMORY: Duration = Duration::from_secs(15);
+/// 100 Mbit/s, which brings a full relay's tick in a third of its time.
+const FIRM_BYTES_PER_S: f64 = 12.5e6;
+const FIRM_BYTES_MAX: f64 = 2e6;
 const CEILING_BYTES: f64 = 8e6;
 /// Above the 25 ms for which an acknowledgement may be held back.
 const QUEUE_MAX: Duration = Duration::from_millis(40);
@@ -73,7 +76,9 @@ impl ControllerFactory for Windows {
             deep_since: None,
             former_bytes: 0.0,
             has_returned: false,
+            round_trip: Duration::ZERO,
             is_lifted: Arc::default(),
+            is_firm: Arc::default(),
         })
     }
 }
@@ -94,6 +99,13 @@ pub fn is_choked(connection: &Connection) -> bool {
 /// Whether the window is below its usual floor.
 pub fn is_narrow(connection: &Connection) -> bool {
     connection.congestion_state().window() < floor_bytes(connection.min_rtt()) as u64
+}
+
+/// For the link between a relay and its witness, at both ends. The queue that it meets is that of the relay's players,
+/// and they all wait for this link. So it keeps [`FIRM_BYTES_PER_S`] whatever the round trip, and their TCP yields.
+pub fn make_firm(controller: Box<dyn Controller>) {
+    let window: Box<Window> = controller.into_any().downcast().expect("every connection has one");
+    window.is_firm.store(true, Relaxed);
 }
 
 /// One datagram, even if the window is full.
@@ -125,8 +137,11 @@ struct Window {
     deep_since: Option<Instant>,
     former_bytes: f64,
     has_returned: bool,
+    /// The smoothed one or the last, whichever is longer.
+    round_trip: Duration,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
+    is_firm: Arc<AtomicBool>,
 }
 
 /// Ends when a packet that was sent in it is acknowledged.
@@ -263,6 +278,7 @@ impl Window {
 
 impl Controller for Window {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.round_trip = rtt.conservative();
         self.note_depth(now - sent, now);
         if self.is_news(sent) {
             if self.round.acked_bytes == 0.0 {
@@ -290,7 +306,12 @@ impl Controller for Window {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        if self.is_lifted.load(Relaxed) { u32::MAX.into() } else { self.bytes as u64 }
+        let firm_bytes = (FIRM_BYTES_PER_S * self.round_trip.as_secs_f64()).min(FIRM_BYTES_MAX);
+        match (self.is_lifted.load(Relaxed), self.is_firm.load(Relaxed)) {
+            (true, _) => u32::MAX.into(),
+            (_, true) if crate::knob!("FIRM", 1.0) > 0.0 => self.bytes.max(firm_bytes) as u64,
+            _ => self.bytes as u64,
+        }
     }
 
     fn initial_window(&self) -> u64 {
