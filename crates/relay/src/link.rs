@@ -4,10 +4,19 @@ use crate::{Line, Publisher, Subscriber, Topic};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hollowmere_gateway::RelayedPort;
-use hollowmere_network::links::followers::{Link, Request, Slot};
+use hollowmere_network::{
+    MARK_EVERY, Uplink,
+    links::{
+        followers::{Link, Request, Slot},
+        relay_stamps,
+    },
+};
 use hollowmere_protocol::{decode, encode};
-use std::{sync::Arc, time::Duration};
-use tokio::{task::JoinSet, time::timeout};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 /// A follower's longest request, with its wrapping.
 const REQUEST_BYTES_MAX: usize = (1 << 20) + (32 << 10);
@@ -37,10 +46,13 @@ impl Service {
     async fn exchange(&self, mut request: Request) -> Option<()> {
         let read = async {
             let (topic, length) = request.head().await.filter(|it| it.1 <= REQUEST_BYTES_MAX)?;
-            Some((Topic::named(&topic)?, request.body(length).await?))
+            Some((topic, request.body(length).await?))
         };
         let (topic, body) = timeout(PATIENCE, read).await.ok()??;
-        match topic {
+        if topic == relay_stamps::TOPIC {
+            return relay_stamps::answer(request).await;
+        }
+        match Topic::named(&topic)? {
             Topic::Feed => {
                 let answer = request.unless_given_up(self.subscriber.answer(&body)).await??;
                 let (length, is_urgent) = (answer.bytes.len(), answer.is_urgent);
@@ -53,6 +65,16 @@ impl Service {
                 let (origin, lookup) = decode(&body).ok()?;
                 request.answer(encode(&self.port.look_up(origin, lookup).await).into()).await
             }
+        }
+    }
+}
+
+/// Measures a relay's uplink, so that its players leave the feed's requests and acknowledgements a short queue.
+pub async fn measure(witness: Slot, uplink: Uplink) -> Infallible {
+    loop {
+        match witness.get() {
+            Some(link) => relay_stamps::measure(&link, &uplink).await,
+            None => sleep(MARK_EVERY).await,
         }
     }
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, bail};
 use hollowmere_gateway::{Feed, Gateway, MachineClock, Sentry, Upstream};
+use hollowmere_network::Uplink;
 use hollowmere_protocol::{Card, Founding};
-use hollowmere_relay::{Relay, Workers};
+use hollowmere_relay::{Relay, Workers, link::measure};
 
 use crate::{
     Program, files,
@@ -55,11 +56,13 @@ impl RelayNode {
     ) -> anyhow::Result<()> {
         let (config, stop) = (&self.config, stop_signal()?);
         let (gateways, owners) = addresses::for_players(&self.addresses);
+        let uplink = Uplink::measured();
         let gateway = hollowmere_gateway::Config {
             limits: port::within_open_files(config.limits),
             gateways,
             owners,
             sentry: Some(self.sentry.clone()),
+            uplink: uplink.clone(),
             ..Default::default()
         };
         let gateway = Gateway::for_relay(feed, upstream, gateway);
@@ -69,8 +72,8 @@ impl RelayNode {
         let (witness, world) = (&self.card.name, self.founding.id());
         tracing::info!(witness, %world, public = %public.address, admin = %config.listen_admin, "started a relay");
         // On the link's own thread, an action or a certificate waits for no other thread to wake.
-        let relay = self.relay.clone();
-        let running = links.runtime().spawn(async move { relay.run().await });
+        let (relay, measuring) = (self.relay.clone(), measure(self.sentry.link.clone(), uplink));
+        let running = links.runtime().spawn(async move { tokio::join!(relay.run(), measuring) });
         tokio::select! {
             served = axum::serve(admin, routes).into_future() => served?,
             _ = running => bail!("a bug has ended the feed; report it, and start the relay again"),

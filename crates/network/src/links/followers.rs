@@ -8,6 +8,7 @@
 //! `length (u32) || body`. A stream is reset in place of an answer that is refused.
 
 use super::{
+    loss::Counts,
     tls,
     window::{self, Windows},
 };
@@ -106,6 +107,19 @@ impl Link {
         self.0.stats().udp_rx.datagrams
     }
 
+    pub(super) fn sent_bytes(&self) -> u64 {
+        self.0.stats().udp_tx.bytes
+    }
+
+    pub(super) fn counts(&self) -> Counts {
+        let path = self.0.stats().path;
+        Counts { sent: path.sent_packets, lost: path.lost_packets }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.0.close_reason().is_none()
+    }
+
     pub async fn closed(&self) {
         self.0.closed().await;
     }
@@ -176,7 +190,7 @@ impl Link {
 
 impl Slot {
     pub fn get(&self) -> Option<Link> {
-        self.0.lock().clone().filter(|link| link.0.close_reason().is_none())
+        self.0.lock().clone().filter(Link::is_open)
     }
 
     /// Closes the link that it replaces.

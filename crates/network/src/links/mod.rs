@@ -14,6 +14,7 @@ mod link;
 mod loss;
 mod parity;
 mod quic;
+pub mod relay_stamps;
 mod report;
 mod roster;
 mod stamps;

@@ -31,6 +31,12 @@ pub struct Note {
     arrivals: Vec<(u16, u32)>,
 }
 
+impl Note {
+    pub fn of_arrival(number: u16, at_ms: u32) -> Self {
+        Self { stamp: None, arrivals: vec![(number, at_ms)] }
+    }
+}
+
 /// One link's part.
 #[derive(Default)]
 pub struct Stamper {
