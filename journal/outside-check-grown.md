@@ -84,7 +84,7 @@ The machine was shared, so its load is given. Trials that a row does not name un
 4. **A relay whose own uplink is full sends all its players away** every 4 to 8 s. A relay did not measure its link. [It does now](relay-uplink.md).
 5. **A module that is slow to compile can stall its first tick.** Five nodes compiled one near the limits on a single busy core, and the tick, 45 s after the vote, came 29 s late. A wiped witness then needed 30 s. The reference says that the tick waits. On two cores no tick took over 0.7 s.
 6. **The protocol did not say that an empty sight 0 hides a citizen.** It does now.
-7. `reopen approve` prints "Approved" although the witness will not sign that draft, as when it leaves out the tick beside the key. `status` and `reopen draft` say why. This is not mended.
+7. `reopen approve` printed "Approved" although the witness would not sign that draft, as when it leaves out the tick beside the key. It now says that the witness has yet to check it.
 8. `replay --export` of a game whose `describe` uses all its fuel did not end in 70 s, where the replay alone took 30 s.
 
 **The hostile games made no tick late.** The slowest took 1.14 s, in a flood of endless loops. The default cap on four cores was not tried.

@@ -71,6 +71,5 @@ Reading `move`, `gather` and `attack` without borsh brought a walk to 7,681, and
 ## What remains
 
 - A letter cannot be deleted, and a citizen who is recovered under a new key cannot open the earlier ones.
-- A Rust `Bot` takes a lookup from its stream's next tick, and does not ask whether that tick is the present. So it can seal a letter to a revoked key. The command line refuses an old record, and so do the TypeScript and Python lookups.
 - A list of 900 does not outlast a swarm that keeps joining. Only the doors' bound on joins slows that.
 - The Rust lookups in `hollowmere-bot` know only Hollowmere's records. Another game's Rust client gets the layouts and the encryption, and does its own lookups.

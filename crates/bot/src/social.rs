@@ -2,7 +2,7 @@
 //! [`Verb::ClaimHandle`] on, and ask [`Verb::refusal`] what a failure means.
 
 use crate::{Bot, Error, next_tick};
-use hollowmere_client::Name;
+use hollowmere_client::{Health, Name};
 use hollowmere_letters as letters;
 use hollowmere_protocol::{EntityId, Founding, account::Account, keys::PublicKey};
 use hollowmere_rules::{
@@ -146,7 +146,7 @@ pub trait Social {
     }
 }
 
-/// Each question takes a tick or two, during which the stream proves no other names.
+/// Only a tick of the present answers. Each question takes a tick or two, during which the stream proves no other names.
 impl Social for Bot {
     type Error = Error;
 
@@ -159,7 +159,11 @@ impl Social for Bot {
         self.player.name(names.iter().copied())?;
         let proved = loop {
             next_tick(&mut self.player).await?;
-            let Some(seen) = self.player.client().seen() else { continue };
+            // A witness that keeps the stream behind could show keys that have been revoked since.
+            let client = self.player.client();
+            let Some(seen) = client.seen().filter(|_| client.health() == Health::Live) else {
+                continue;
+            };
             let value = |name| {
                 Some((seen.tick().0, seen.named.get(name)?.as_deref().unwrap_or_default().to_vec()))
             };

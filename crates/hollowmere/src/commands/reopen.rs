@@ -225,8 +225,9 @@ impl Witness {
         }
         self.order(Command::Approve { hash, accepted }).await?;
         println!(
-            "Approved. The world goes on once every member has signed. Do not restart this witness \
-             until then. `hollowmere status` says whom it waits for."
+            "Your witness now checks the draft against its own disks, and signs it if they agree. \
+             The world goes on once every member has signed. Do not restart this witness until \
+             then. `hollowmere status` says whether it has signed, and whom it waits for."
         );
         Ok(())
     }
