@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Finding. The record is missed.** In three runs at full size, the world served 27%, 7% and 22% of 200,000 actions a second in time. The last two had 9 and 5 late ticks. No run lost a tick, forked or gave a wrong answer.
+**Finding. The record is missed.** In four runs at full size, the world served 27%, 7%, 22% and 40% of 200,000 actions a second in time. The last three had 9, 5 and 11 late ticks. No run lost a tick, forked or gave a wrong answer.
 The best it did was 105,000 to 119,000 a second in time, for 8 s. Most actions waited at a door, while a third of the witnesses ran on starved hosts and the middle one was half idle.
 **Decisions.** [The uplink's gauge](uplink.md#a-busy-host) no longer takes a busy host for a slow link. [The cap](busy-cores.md) no longer adds up times that overlap, and falls while heavy ticks are late.
 The runs had different machines, so none shows what a change gained. [What stands in the way](#what-stands-in-the-way) is at the end.
@@ -142,6 +142,46 @@ The typical tick is back at 556 ms, and the last ones are again those whose host
 Over the run, 23 witnesses fell behind at some time. Three of the four that were killed signed again after 15 to 22 s, and one never did.
 That limit was mended twice afterwards, and not run at full size again. It no longer counts a machine's own long execution, nor ticks that catch up after a pause: a pause of 2 s had cut the cap by over a quarter for 10 s, which one seed of 300 showed.
 
+## The fourth table: 949ca1ff
+
+[This build](../bench/results/full-record/2027-01-10-949ca1ff.json) adds [windows that return](falling-behind.md), [clients that know a full world](full-world.md), and counters. It was compiled incrementally, which may cost a few per cent.
+**It certified 94,500 a second, and 80,100 in time. Eleven ticks were late,** all as 250,000 players logged in and began to act at once. The worst took 3.4 s.
+
+| An action, ms | Typical | Slowest 1% |
+| --- | ---: | ---: |
+| Until its tick's boundary | 890 | 9,440 |
+| From there until it is verified | 670 | 1,480 |
+| **The wait** | never | never |
+
+| Step | Half | 90% | Last | Computing | Sending | Disk | Waiting | Cores | Link out |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| The 600 ms before the boundary |  |  |  | 51% | 10% | 3% | 37% | 4.1 | 22% |
+| The proposal arrives, with its batches | 140 (429) | 205 (781) | 734 (4,646) | 35% | 20% | 2% | 44% | 3.3 | 36% |
+| Execution, beside the votes | 298 (610) | 520 (1,051) | 4,772 (9,576) | 89% | 1% | 1% | 9% | 6.0 | 19% |
+| Two rounds of votes | 437 (761) | 516 (1,030) | 1,412 (5,393) | 65% | 4% | 2% | 30% | 4.8 | 17% |
+| Previews match, and it signs | 457 (823) | 498 (929) | 672 (5,480) | 48% | 2% | 4% | 46% | 3.9 | 9% |
+| The certificate | 584 (957) | 590 (991) | 691 (5,481) | 41% | 3% | 4% | 52% | 3.5 | 8% |
+| The record is synced | 586 (965) | 647 (1,294) | 4,858 (9,580) | 50% | 9% | 11% | 30% | 4.0 | 24% |
+| The round to players | 706 (1,129) | 927 (1,401) | 1,442 (3,978) | 52% | 32% | 1% | 15% | 4.2 | 66% |
+
+| Witness | Last to hold | to execute | to deliver | Execution, ms | Streams | Its cores | The machine's | Stolen | Mbit/s out |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2 | 35% | 59% | 38% | 187 | 2,123 | 2.81 | 3.55 | 2.28 | 146 |
+| 59 | 32% | 44% | 23% | 177 | 510 | 2.90 | 3.46 | 2.83 | 110 |
+| 20 | 45% | 30% | 39% | 226 | 2,504 | 3.34 | 4.16 | 2.44 | 188 |
+| 32 | 30% | 29% | 74% | 212 | 3,414 | 3.39 | 4.38 | 1.90 | 207 |
+| 39 | 14% | 9% | 73% | 192 | 4,647 | 3.44 | 4.77 | 1.07 | 246 |
+| 7 | 21% | 14% | 79% | 204 | 4,435 | 3.52 | 4.85 | 1.21 | 241 |
+| 48 | 35% | 20% | 9% | 182 | 3,836 | 3.63 | 5.03 | 0.84 | 234 |
+| 41 | 39% | 79% | 17% | 335 | 3,385 | 3.75 | 4.28 | 2.62 | 83 |
+| Least processor time | 2% | 0% | 0% | 91 | 5,238 | 2.38 | 3.67 | 0.22 | 258 |
+| The middle one | 20% | 14% | 9% | 162 | 5,026 | 2.88 | 3.82 | 2.09 | 261 |
+
+The mean witness used 2.95 cores.
+
+Of what was certified, 85% was in time, where it had been 13 to 68%. Players opened 2,200 connections a second, and moved 937,000 times over the run. After the first 28 s, one to five witnesses were over three ticks behind at a time.
+Three of the four that were killed signed again after 15 to 25 s. The fourth's host took 4 of its 8 cores, and its download never drew level.
+
 ## On 16 machines
 
 70,000 bots on 20 machines, and 0.3% of the witnesses' packets lost. The figures are the share of actions that were verified within 2 s. Each row is one run, and none had a late tick. Rows with the same letter had the same machines.
@@ -166,15 +206,14 @@ Execution took 194 ms on the middle machine for 81,000 actions. In C, with flat 
 ## What failed
 
 - **Waiting longer for late batches** (2876445f). A witness that was about to fall behind received 150 to 195 Mbit/s, where its lanes had 60. We inferred that it asks for batches which are on their way.
-  That commit waits half as long again as most lanes' owners have lately needed, which a third of cheats cannot move. In D the slow witnesses still received 160 to 200 Mbit/s, and three fell behind where two did without it. So the bytes may be history, or the rule too weak. They were not counted by kind.
+  That commit waits half as long again as most lanes' owners have lately needed, which a third of cheats cannot move. In D the slow witnesses still received 160 to 200 Mbit/s, and three fell behind where two did without it. [Later counts](falling-behind.md) found both copies and history, but the cause in closed windows.
 - **Shrinking a link's window only after two congested rounds.** On pretend packets, stalls alone leave the windows open. If a stall also overflows a buffer of 400 packets, the slowest tenth of the batches take 4 s with either rule, and two tests of congestion failed with the new one. It was not kept.
 - **Asking a late witness's players to move** was not built. A witness is either within 50 ms of the others or over 450 ms behind, and it knows which: it has the certificate before it has compared any previews.
   But its players already leave within about 10 s, and advice with any patience would save half of that.
 
 ## What stands in the way
 
-1. **Witnesses that fall behind, and stay away for 30 to 60 s.** A quorum then needs the slowest that are left, and their downloads load the others. It begins with late batches and not with execution: in C a witness's batches went from 120 to 1,100 ms late within 5 s, while it executed in 200 to 300 ms.
-   Its sockets overflowed meanwhile. Count its bytes by kind, and each link's window, first.
-2. **An overload still makes players move.** Every run at full size had over 1.5 million moves for ignored actions, and 6,000 to 40,000 connections a second.
-3. **The start.** With no warning the first cap is half the world's, which is more than these machines bear beside 250,000 logins.
+1. **The cap saws between 80,000 and 135,000 units,** where the load needs 190,000. Above that range, execution on the quorum's slowest hosts takes 300 ms and the votes are late. Each time it falls by a third, and needs 20 s to come back.
+2. **The processor.** The mean witness has 2.95 cores at 94,500 actions a second, which is what the target allows for twice that.
+3. **The start.** 250,000 logins at once queue on every uplink for seconds. Ticks are late, and the world serves little for 28 s.
 4. **These machines.** Paces settle near 600 Mbit/s where the hosts are quiet, so we infer that the tunnel carries no more. The load needs about 400. A witness whose host takes over 3 cores cannot keep up at all.
