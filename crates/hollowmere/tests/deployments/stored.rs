@@ -124,7 +124,8 @@ async fn plays_on_and_replays(release: &str) {
     for node in operators.iter_mut().chain([&mut follower]) {
         node.run(&replay(&before["tick"])).await;
         opens(node, &before["tick"]).await;
-        assert!(node.stop(Signal::TERM).await.success());
+        let status = node.stop(Signal::TERM).await;
+        assert!(status.success(), "{}: {status}", node.folder.display());
     }
 
     operators.iter_mut().chain([&mut follower]).for_each(|node| node.start(step("run")));

@@ -153,6 +153,9 @@ async fn a_retired_witness_serves_its_history_and_nothing_of_the_present() {
     world.start(newcomer);
     let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
     reaches(&world, 3, PhaseLabel::Retired).await;
+    // The new committee's quorum need not have included the peer that is started again below.
+    let has_new_tick = async || world.nodes[0].shown().await.filter(|&tick| tick >= first_tick);
+    until("the new committee's first tick", has_new_tick).await;
     [0, 1, 2, newcomer].into_iter().for_each(|node| world.kill(node));
 
     let (url, old) = (world.nodes[3].url.clone(), first_tick - 100);

@@ -29,6 +29,12 @@ thread_local! {
 /// Not a promise about time: it only ends a test that would otherwise hang. A witness that ends
 /// unasked fails the test at once.
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    with_patience(PATIENCE, work).await
+}
+
+pub const PATIENCE: Duration = Duration::from_secs(240);
+
+async fn with_patience<T>(patience: Duration, work: impl Future<Output = T>) -> T {
     let ending = async {
         loop {
             tokio::time::sleep(Duration::from_millis(500)).await;
@@ -41,7 +47,7 @@ pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
         }
     };
     tokio::select! {
-        done = tokio::time::timeout(Duration::from_secs(240), work) => done.expect("gave up waiting"),
+        done = tokio::time::timeout(patience, work) => done.expect("gave up waiting"),
         log = ending => panic!("a witness ended unasked:\n{log}"),
     }
 }
@@ -87,8 +93,13 @@ impl World {
 
     /// Its standard output, or all that it printed if it failed.
     pub async fn run(&self, script: &str) -> Result<String, String> {
+        self.run_within(PATIENCE, script).await
+    }
+
+    pub async fn run_within(&self, patience: Duration, script: &str) -> Result<String, String> {
         let mut shell = shell(self.folder.path(), script);
-        let output = patiently(shell.env("URL", &self.urls[0]).output()).await.unwrap();
+        let output =
+            with_patience(patience, shell.env("URL", &self.urls[0]).output()).await.unwrap();
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         match output.status.success() {
             true => Ok(text(&output.stdout)),

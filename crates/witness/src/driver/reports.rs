@@ -78,6 +78,12 @@ impl Findings {
         Ok(super::blocking(context, move || findings.write(&*disk)).await??)
     }
 
+    /// Two reports of one name would otherwise remove each other's unfinished file.
+    fn write_report(&self, disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
+        let _turn = self.writing.lock();
+        write(disk, name, text)
+    }
+
     fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let _turn = self.writing.lock();
         let texts = self.texts.lock().clone();
@@ -94,7 +100,8 @@ pub fn record(context: &impl Runtime, config: &Config, findings: &Findings, inci
     let is_finding = matches!(incident, Incident::Unstable(_) | Incident::SplitVote(_));
     let text = move || format!("{:#}\n", incident.to_json(rulebook, &founding));
     if !is_finding {
-        return drop(blocking(context, move || write(&*disk, &name, &text())));
+        let findings = findings.clone();
+        return drop(blocking(context, move || findings.write_report(&*disk, &name, &text())));
     }
     let (findings, text) = (findings.clone(), text());
     findings.texts.lock().insert(name.clone(), text.clone());
@@ -160,6 +167,19 @@ mod tests {
             Findings::default().restore(&context, &disk).await.unwrap();
             assert!(!note.exists());
         });
+    }
+
+    #[test]
+    fn reports_of_one_name_that_are_written_at_once_all_succeed() {
+        let home = tempfile::tempdir().unwrap();
+        let disk = hollowmere_state::Folder::open(home.path()).unwrap();
+        let findings = Findings::default();
+        let write = || (0..50).try_for_each(|_| findings.write_report(&disk, "fork.json", NOTE));
+        std::thread::scope(|scope| {
+            let writers = [(); 4].map(|()| scope.spawn(write));
+            writers.into_iter().for_each(|writer| writer.join().unwrap().unwrap());
+        });
+        assert_eq!(fs::read_to_string(home.path().join("fork.json")).unwrap(), NOTE);
     }
 
     #[test]
