@@ -92,20 +92,33 @@ pub async fn json(person: &Person, script: &str) -> Value {
 
 #[tokio::test]
 async fn the_world_that_93ed34e_left_plays_on_and_replays() {
-    plays_on_and_replays("93ed34e").await;
+    plays_on_and_replays("93ed34e", &[]).await;
 }
 
 #[tokio::test]
 async fn the_world_that_d66bea8a_left_plays_on_and_replays() {
-    plays_on_and_replays("d66bea8a").await;
+    plays_on_and_replays("d66bea8a", &[]).await;
 }
 
 #[tokio::test]
 async fn the_world_that_6df7ebea_left_plays_on_and_replays() {
-    plays_on_and_replays("6df7ebea").await;
+    plays_on_and_replays("6df7ebea", &[]).await;
 }
 
-async fn plays_on_and_replays(release: &str) {
+#[tokio::test]
+async fn the_world_that_0_2_0_founded_on_a_module_plays_on_and_replays() {
+    let guardian = r#"id=$(hollowmere look me --as finch.json | sed -n 's/^id: //p')
+        hollowmere look guardians | grep -w "$id""#;
+    let checks = [
+        "grep '#module=' ../ada/founding.json",
+        r#"hollowmere look letters | grep '@finch: "A stored letter"'"#,
+        guardian,
+    ];
+    plays_on_and_replays("0.2.0", &checks).await;
+}
+
+/// The player runs each of `checks` once the world moves again.
+async fn plays_on_and_replays(release: &str, checks: &[&str]) {
     let home = tempfile::tempdir().unwrap();
     let Some(people) = unpack(release, home.path()).await else { return };
     let [ada, bram, cleo, _dag, eve, mut follower, player] = people;
@@ -136,6 +149,9 @@ async fn plays_on_and_replays(release: &str) {
     assert_eq!(found["places"][0]["tick"], receipt["tick"], "{found}");
 
     assert_eq!(json(&player, "hollowmere look me --json").await["account"], before["account"]);
+    for check in checks {
+        player.run(check).await;
+    }
     let mut last = Value::Null;
     for file in ["citizen.json", "bot.json"] {
         last = json(&player, &format!("hollowmere act say again --json --as {file}")).await;
