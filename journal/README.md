@@ -163,6 +163,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [counting](counting.md) | How does the counting of votes change while old histories still replay? |
 | [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
 | [relay feed](relay-feed.md) | How does a machine without the state serve a witness's players? |
+| [record night](record-night.md) | Does the target hold, with relays, spectators, failures and cheats? |
 | [falling behind](falling-behind.md) | Why does a witness on a busy host stay behind after a short queue? |
 | [relay uplink](relay-uplink.md) | What keeps a relay's feed going when its players fill its link? |
 | [relay trials](relay-trials.md) | How does the lab judge relays, and what do they bear? |
