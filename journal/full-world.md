@@ -94,4 +94,18 @@ The third run on one core had **two late ticks,** which were not traced. Of 201 
 [`box-cheats`](../bench/results/box-cheats/2027-01-10-3e2db94f-excerpt.json) had 79.7% in time, **13 late ticks** and an overdue recovery. Its time was lost mostly in the waves of `equivocate` and `flood`, and its bots were short of cores.
 In 70 s of it with the earlier rules, the shared cores were 60 to 90% busy, and a witness's limit for them held its cap at 6,000 to 14,000 units. Doors refused at about 60% of that, and we infer that the lanes' headroom reserves the rest.
 A simulated third of that world, with only `withhold`, had a wait of 2,641 ms at the p99 under a large cap, and lost 2% of its actions under a third of 11,000.
-The same limit is the suspect in [`box-peak`](../bench/results/box-peak/2027-01-10-3e2db94f-excerpt.json), which certified 6,539 of 7,500 a second, and in [`box-outage`](../bench/results/box-outage/2027-01-10-3e2db94f-excerpt.json). Neither was traced.
+The same limit [holds back](#the-limit-for-cores-in-box-peak) [`box-peak`](../bench/results/box-peak/2027-01-10-3e2db94f-excerpt.json), which certified 6,539 of 7,500 a second, and is the suspect in [`box-outage`](../bench/results/box-outage/2027-01-10-3e2db94f-excerpt.json).
+
+## The limit for cores in box-peak
+
+These ran in turn on that machine, with a measured phase of 20 s and the seeds 2 to 4. c24711b0 has the switch.
+
+| | Certified, of 7,500 a second | In time, % | Wait p99, ms | Late ticks |
+| --- | --- | --- | --- | --- |
+| 6df7ebea | 6,878; 7,500; 7,500 | not reported | never; 2,137; 1,804 | 7; 0; 0 |
+| The limit for cores | 6,110; 6,670; 6,658 | 63; 84; 83 | never | 0 |
+| With room for the lanes' headroom | 7,314; 6,970; 7,480 | 95; 85; 99 | never; never; 1,788 | 0 |
+| No limit for cores, first seed only | 7,500 | 99.96 | 1,677 | 0 |
+
+So that limit refuses a load which the machine bears. It counts work that was done, while a cap also has to hold what 64 lanes demand and do not use. 3e612c15 leaves room for that while ticks are early, which wins back a part.
+**It is not in the product,** since it has no test, and was not run in `box-overload-cores`, where it raises the cap by up to a half while ticks are early.

@@ -89,7 +89,7 @@ pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
         threads-required = {browser_takes}
         ",
         at_once = real_at_once + cores,
-        hung_after_periods = if cores < CORES_FOR_BROWSERS { 12 } else { 3 },
+        hung_after_periods = if cores < CORES_FOR_BROWSERS { 12 } else { 6 },
     );
     let kinds =
         [("build", "busy", BUILDS), ("simulated", "busy", &simulated), ("real", "real", "all()")];
