@@ -2,6 +2,7 @@
 
 **Question.** Do the promises hold for real clients, now that there are relays, spectators, modules, guardians, lean updates and a brake?
 **Answer.** No run showed a fork, a lost tick, a false fate or a wrong view. Three promises about time break: a door that says `busy` at random makes some actions expire, three of six overloads took over 10 s to end, and one tick was late after a restart on a shared core.
+Repeated on the release, only the first of these broke.
 
 The check was written by somebody who wrote none of the product. Its scripts are not in this repository. They grew from an earlier stress test, and [the users' audit](../audit/users/README.md) is the check that ships.
 
@@ -74,6 +75,7 @@ The machine was shared, so its load is given. Trials that a row does not name un
 | 11 | about 14bddaa3 | 130 to 260 | `guardians`, `upgrade`, `storm`, `halts`, and `modules` on one core | **2 s**, **recovery** and modules in `modules`: see below |
 | 11 | about 14bddaa3 | 60 to 90 | `modules` on two cores, `lean`, `relays`, `folders` | |
 | 14 | version 5, with the clients of 3e2db94f | 30 to 60 | `rush`, `uplink` | **overload**: 75.6% in time after the faults in `rush`, and 97.9% after the crowd in `uplink`. **2 s** in `rush`: one tick took 2.56 s |
+| 21 | 5495ba9c, the release | 26 to 118 | all 13, after the last fix | **service** in `liars`: 15 of 18,700 expired |
 
 ## Finds
 

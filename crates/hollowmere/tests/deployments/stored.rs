@@ -107,12 +107,11 @@ async fn the_world_that_6df7ebea_left_plays_on_and_replays() {
 
 #[tokio::test]
 async fn the_world_that_0_2_0_founded_on_a_module_plays_on_and_replays() {
-    let guardian = r#"id=$(hollowmere look me --as finch.json | sed -n 's/^id: //p')
-        hollowmere look guardians | grep -w "$id""#;
     let checks = [
         "grep '#module=' ../ada/founding.json",
         r#"hollowmere look letters | grep '@finch: "A stored letter"'"#,
-        guardian,
+        // Finch's id. A subshell that asked for it would remove libfaketime's semaphore as it ends.
+        "hollowmere look guardians | grep -w 217",
     ];
     plays_on_and_replays("0.2.0", &checks).await;
 }
