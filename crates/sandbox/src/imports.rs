@@ -34,6 +34,8 @@ pub struct Host {
     pub pending: Vec<u8>,
     /// Where the engine has written in the module's memory.
     pub written: Vec<Range<usize>>,
+    /// How far the native stack reached when a call was last stopped.
+    pub stopped_at: usize,
 }
 
 impl ResourceLimiter for Host {
@@ -230,7 +232,8 @@ fn fail(mut caller: Caller, at: u32, length: u32) -> Result<()> {
 }
 
 /// Is given the two counters. If neither has run out, the module has met `unreachable`.
-fn stop(fuel: i64, room: i32) -> Result<()> {
+fn stop(mut caller: Caller, fuel: i64, room: i32) -> Result<()> {
+    caller.data_mut().stopped_at = crate::stack::position();
     Err(match (fuel, room) {
         (..0, _) => Stop::OutOfFuel,
         (_, ..0) => Stop::TooDeep,

@@ -2,21 +2,17 @@
 
 use crate::{
     cards::{Image, Marked},
-    costs,
     imports::{self, Host},
-    rewrite,
+    rewrite, stack,
     validate::Valid,
 };
 use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
 use std::cell::Cell;
 use thread_local::ThreadLocal;
-use wasmtime::{Config, Engine, InstancePre, Memory, Store, Trap, TypedFunc, error::Context};
+use wasmtime::{
+    Config, Engine, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
+};
 use zerocopy::IntoBytes;
-
-/// Our limit on depth must be met first. An instruction's result may take 16 bytes of a frame, and 8 more as an argument.
-const NATIVE_STACK_BYTES: usize = 32 * costs::STACK_WEIGHT as usize;
-/// The ledger runs on top of the module's frames. A thread with less stack than this maps one for each call.
-const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 
 /// How a call fails on every machine. Any other error is this machine's own.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -73,6 +69,7 @@ pub struct Compiled {
     module: InstancePre<Host>,
     image: Image,
     inbox: u32,
+    stack_bytes: usize,
     /// Empty during a call, so that one which panics leaves no instance behind.
     kept: ThreadLocal<Cell<Option<Box<Instance>>>>,
 }
@@ -84,24 +81,33 @@ struct Instance {
     marks: Memory,
 }
 
-fn engine() -> wasmtime::Result<Engine> {
+fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
     let mut config = Config::new();
-    config.cranelift_nan_canonicalization(true).max_wasm_stack(NATIVE_STACK_BYTES);
+    config.cranelift_nan_canonicalization(true).max_wasm_stack(stack_bytes);
+    // Each function keeps a frame of its own, which is measured.
+    config.compiler_inlining(Inlining::No);
     config.wasm_backtrace_max_frames(None).memory_may_move(false).table_lazy_init(false);
     // A shared first memory is a file, which a limit on files would refuse. Instances are few and kept anyway.
     config.memory_init_cow(false);
     // No call is asynchronous, but Wasmtime compares the two sizes anyway.
-    Engine::new(config.async_stack_size(THREAD_STACK_BYTES))
+    Engine::new(config.async_stack_size(stack::of_thread(stack_bytes)))
 }
 
 impl Compiled {
     pub fn new(valid: &Valid) -> wasmtime::Result<Self> {
-        let (engine, wasm) = (engine()?, rewrite::rewrite(valid)?);
-        let module = crate::shared::compile(&engine, &wasm)?;
-        let module = imports::linker(&engine)?.instantiate_pre(&module)?;
+        let (wasm, mut stack_bytes) = (rewrite::rewrite(valid)?, stack::USUAL_BYTES);
+        let module = loop {
+            let engine = engine(stack_bytes)?;
+            let module = crate::shared::compile(&engine, &wasm)?;
+            let module = imports::linker(&engine)?.instantiate_pre(&module)?;
+            match stack::needed_bytes(valid, &module, stack_bytes)? {
+                needed if needed > stack_bytes => stack_bytes = needed,
+                _ => break module,
+            }
+        };
         let Instance { store, memory, .. } = *Instance::new(&module)?;
         let image = Image::new(memory.data(&store).to_vec());
-        Ok(Self { module, image, inbox: valid.inbox, kept: ThreadLocal::new() })
+        Ok(Self { module, image, inbox: valid.inbox, stack_bytes, kept: ThreadLocal::new() })
     }
 
     /// Leaves in `fuel` what the call has not used, or 0 if it fails. `read` gets the answer and its bytes.
@@ -116,7 +122,7 @@ impl Compiled {
         let new = || Instance::new(&self.module).unwrap_or_else(|error| machine_failed(error));
         let mut instance = kept.take().unwrap_or_else(new);
         instance.fill_inbox(self.inbox, request);
-        let answered = instance.run(request.entry, std::mem::take(fuel));
+        let answered = instance.run(request.entry, std::mem::take(fuel), self.stack_bytes);
         let result = answered.map(|(answer, bytes, left)| {
             *fuel = left;
             read(answer, bytes)
@@ -158,11 +164,15 @@ impl Instance {
     }
 
     /// Also returns the fuel that is left.
-    fn run(&mut self, entry: u32, fuel: u64) -> Result<(Answer, &[u8], u64), Stop> {
+    fn run(
+        &mut self,
+        entry: u32,
+        fuel: u64,
+        stack_bytes: usize,
+    ) -> Result<(Answer, &[u8], u64), Stop> {
         let fuel = fuel.try_into().unwrap_or(i64::MAX);
         let enter = || self.enter.call(&mut self.store, (entry, fuel));
-        let (at, left) =
-            stacker::maybe_grow(THREAD_STACK_BYTES, THREAD_STACK_BYTES, enter).map_err(Stop::of)?;
+        let (at, left) = stack::run_with(stack_bytes, enter).map_err(Stop::of)?;
         let memory = self.memory.data(&self.store);
         let answer: Answer = imports::read(memory, at).ok_or(Stop::BadAddress)?;
         Ok((answer, imports::bytes(memory, answer.bytes).ok_or(Stop::BadAddress)?, left))

@@ -18,6 +18,7 @@ mod probe;
 mod rewrite;
 mod rules;
 mod shared;
+mod stack;
 mod validate;
 
 pub use about::About;

@@ -131,6 +131,10 @@ pub fn validate(wasm: &[u8]) -> Result<Valid<'_>> {
 }
 
 impl<'a> Function<'a> {
+    pub fn weight(&self) -> u32 {
+        costs::frame_weight(self.local_count, self.ops.len())
+    }
+
     fn read(ty: u32, signature: &FuncType, body: &FunctionBody<'a>) -> Result<Self> {
         let declared = all(body.get_locals_reader()?)?;
         let local_count =

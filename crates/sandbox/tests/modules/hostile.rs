@@ -252,6 +252,35 @@ fn the_largest_frames_meet_the_limit_on_depth_before_the_native_stack_ends_on_an
     }
 }
 
+/// Labels weigh nothing, and the compiler gives each float a new slot wherever so many paths meet.
+fn recursion_with_a_slot_for_each_merge(stages: usize, floats: usize) -> Vec<u8> {
+    let (zero, kept) = ("(i32.load (i32.const 3000))", 12);
+    let tees = String::from_iter((kept..floats).map(|at| format!("local.tee {at} ")));
+    let ways_out = String::from_iter((1..=stages).map(|label| format!("{label} ")));
+    let mut code = "block ".repeat(stages);
+    code += &format!("{zero} if (f64.load (i32.const 3008)) {tees} drop ");
+    code += &format!("{zero} br_table {ways_out} end ");
+    for stage in 0..stages {
+        let labels = format!("0 {} ", stages - stage).repeat(206);
+        code += &format!("end block {zero} br_table {labels} end ");
+    }
+    code.extend((0..floats).map(|at| format!("local.get {at} ")));
+    let function = format!("(func $f (param {}) {code} call $f)", "f64 ".repeat(floats));
+    handmade(&function, &format!("(call $f {})", "(f64.const 1)".repeat(floats)))
+}
+
+#[test]
+fn frames_that_are_far_larger_than_their_weight_still_meet_the_limit_on_depth() {
+    for (stages, floats) in [(19, 64), (8, 64), (25, 48)] {
+        let module = load(&recursion_with_a_slot_for_each_merge(stages, floats));
+        let small = std::thread::Builder::new().stack_size(64 << 10).spawn(|| trap_of(module));
+        assert_eq!(
+            [trap_of(module), small.unwrap().join().unwrap()],
+            [": its stack was too deep"; 2]
+        );
+    }
+}
+
 #[test]
 fn frames_may_weigh_98304_together_and_no_more() {
     // `run` weighs 16 + 2 + 34, `$apply` 16 + 4 + 3 and its padding, and each `$f` 16 + 1 + 8.
