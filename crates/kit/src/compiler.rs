@@ -17,7 +17,8 @@ pub struct Compiler {
 impl Compiler {
     pub fn get(version: &str) -> io::Result<Self> {
         let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-        let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
+        let cache =
+            cache.filter(|it| it.is_absolute()).or_else(|| Some(env::home_dir()?.join(".cache")));
         let cache = cache.ok_or(io::Error::other("HOME is not set"))?.join("hollowmere");
         fs::create_dir_all(&cache)?;
         // Tests run side by side, and none may find half a compiler.

@@ -2,6 +2,9 @@
 //!
 //! The compiler is pinned by the package, and its dependencies by the lock file. The flags and the
 //! profile are fixed here, and every folder that a panic could name is given a name of its own.
+//!
+//! Packages on this machine are compiled anew for every build. Cargo judges them by their files' times,
+//! and writes all libraries of one name to one file, so what it calls fresh may be other rules.
 
 use crate::{TARGET, compiler::Compiler, output};
 use serde::Deserialize;
@@ -28,7 +31,8 @@ const PROFILE: [&str; 10] = [
     "incremental=false",
 ];
 
-const UNPINNED: &str = "pins no compiler, so nobody could build the same module again. Add:\n\n\
+const UNPINNED: &str = "pins no compiler by all three numbers, so nobody could build the same module \
+    again. Add:\n\n\
     [package.metadata.hollowmere]\nrust = \"1.96.0\"";
 
 /// A package whose library calls `hollowmere_guest::export!`.
@@ -91,7 +95,10 @@ impl Project {
             ))
         })?;
         let members = Metadata::ask(&mut Command::new("cargo"), &manifest, "--no-deps")?;
-        let is_release = |text: &&str| text.split('.').map(str::parse::<u16>).all(|it| it.is_ok());
+        let is_release = |text: &&str| {
+            let numbers = Vec::from_iter(text.split('.').map(str::parse::<u16>));
+            matches!(numbers[..], [Ok(_), Ok(_), Ok(_)])
+        };
         let pinned = members.package(&manifest)?.metadata["hollowmere"]["rust"].as_str();
         let unpinned = || io::Error::other(format!("{} {UNPINNED}", manifest.display()));
         let compiler = Compiler::get(pinned.filter(is_release).ok_or_else(unpinned)?)?;
@@ -118,20 +125,16 @@ impl Project {
 
     fn build_target(&self, name: &str, target: &str) -> io::Result<PathBuf> {
         let folder = &self.metadata.target_directory;
-        let mut cargo = self.compiler.cargo();
-        cargo.args([
-            "rustc",
-            target,
-            "--crate-type=cdylib",
-            "--target",
-            TARGET,
-            "--profile=module",
-        ]);
-        cargo.args(PROFILE.map(|setting| format!("--config=profile.module.{setting}")));
-        cargo.arg("--message-format=json-render-diagnostics");
-        cargo.arg("--target-dir").arg(folder.join("modules"));
-        cargo.env("CARGO_ENCODED_RUSTFLAGS", self.flags()?.join("\x1f"));
-        let messages = output(cargo.current_dir(folder_of(&self.manifest)))
+        fs::create_dir_all(folder)?;
+        // Cargo's own lock ends with each command, and another build would then replace the module.
+        let lock = fs::File::create(folder.join("modules.lock"))?;
+        lock.lock()?;
+        let local = self.metadata.packages.iter().filter(|package| package.source.is_none());
+        let local = local.map(|package| format!("--package={}", package.name));
+        output(self.cargo("clean")?.arg("--quiet").args(local))?;
+        let mut cargo = self.cargo("rustc")?;
+        cargo.args([target, "--crate-type=cdylib", "--message-format=json-render-diagnostics"]);
+        let messages = output(&mut cargo)
             .map_err(|error| io::Error::other(format!("the module does not build: {error}")))?;
         let built = messages.lines().rev().find_map(|line| {
             let message: serde_json::Value = serde_json::from_str(line).ok()?;
@@ -139,10 +142,20 @@ impl Project {
             files.find(|file| file.ends_with(".wasm")).map(PathBuf::from)
         });
         // Another process may be reading the last one.
-        let copy = folder.join(format!("modules/{name}.{}", std::process::id()));
+        let copy = folder.join(format!("modules/{name}.next"));
         fs::copy(built.ok_or(io::Error::other("Cargo made no module"))?, &copy)?;
         let file = folder.join(format!("{name}.wasm"));
         fs::rename(copy, &file).map(|()| file)
+    }
+
+    fn cargo(&self, command: &str) -> io::Result<Command> {
+        let mut cargo = self.compiler.cargo();
+        cargo.args([command, "--target", TARGET, "--profile=module"]);
+        cargo.args(PROFILE.map(|setting| format!("--config=profile.module.{setting}")));
+        cargo.arg("--target-dir").arg(self.metadata.target_directory.join("modules"));
+        cargo.env("CARGO_ENCODED_RUSTFLAGS", self.flags()?.join("\x1f"));
+        cargo.current_dir(folder_of(&self.manifest));
+        Ok(cargo)
     }
 
     /// Of two folders that hold a file, the later one names it.
