@@ -103,7 +103,7 @@ impl Gate {
         }
     }
 
-    /// A vote that the engine has synced. Returns whether the engine itself may count it.
+    /// A vote of the engine's that is on the disk. Returns whether the engine itself may count it.
     pub fn handle_own(&mut self, vote: Bytes) -> bool {
         let subject = Subject::of(&decode_vote(&vote).expect("the engine has encoded it"));
         if self.standing == Standing::Lost || subject.0 <= self.floor {

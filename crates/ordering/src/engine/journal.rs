@@ -2,7 +2,8 @@
 //!
 //! Left alone, the engine creates, syncs and removes a file for every view, on the path of every
 //! vote. Here a vote costs one sync, and since the log is written in order, that same sync covers
-//! the cut and the batches that the vote vouches for.
+//! the cut and the batches that the vote vouches for. The running engine does not wait for that sync:
+//! its vote does, in `adapters/outlet.rs`.
 //!
 //! The journal also knows whether it is *whole*: whether it holds every vote of this key that still
 //! matters. Only the founding and rejoining make it so. Its entries are numbered, and each says
@@ -30,6 +31,8 @@ use tokio::sync::oneshot;
 pub const JOURNAL: u8 = 3;
 /// The engine only appends, so only lost entries leave a hole in a file. A wider one is a false number.
 const HOLE_BYTES_MAX: u64 = 1 << 20;
+/// The entries of some dozens of views. Beside a disk that hangs, the engine stops after so many.
+const AHEAD_ENTRIES_MAX: u64 = 256;
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 struct Entry {
@@ -88,6 +91,8 @@ struct State {
 pub struct Journal {
     log: Log,
     state: Arc<Mutex<State>>,
+    /// A file's sync ends at once while fewer entries than this are not on the disk.
+    ahead_entries_max: u64,
 }
 
 impl Journal {
@@ -107,7 +112,7 @@ impl Journal {
             state.verdict = Verdict::Lost;
         }
         let unreadable = log.last_unreadable().filter(|_| state.verdict == Verdict::Lost);
-        let journal = Self { log, state: Arc::new(Mutex::new(state)) };
+        let journal = Self { log, state: Arc::new(Mutex::new(state)), ahead_entries_max: 0 };
         if unreadable.is_some() {
             let newest = entries.iter().rfind(|(_, entry)| entry.starts_with(&[JOURNAL]));
             journal.log.await_unreadable(unreadable.max(newest.map(|(segment, _)| *segment)));
@@ -189,7 +194,18 @@ impl Journal {
         apply(&mut state.files, entry, state.segment);
     }
 
-    fn after_sync(&self, then: impl FnOnce() + Send + 'static) {
+    /// The same journal, whose files' syncs make nothing durable. Whoever uses it must let nothing that
+    /// depends on an entry leave before [`Self::after_sync`].
+    pub fn ahead_of_the_disk(&self) -> Self {
+        Self { ahead_entries_max: AHEAD_ENTRIES_MAX, ..self.clone() }
+    }
+
+    fn may_go_ahead(&self) -> bool {
+        let state = self.state.lock();
+        state.next.saturating_sub(state.synced) < self.ahead_entries_max
+    }
+
+    pub fn after_sync(&self, then: impl FnOnce() + Send + 'static) {
         let (state, synced) = (self.state.clone(), self.state.lock().next);
         self.log.after_sync(move || {
             state.lock().synced = synced;
@@ -364,6 +380,9 @@ impl Blob for File {
     }
 
     async fn start_sync(&self) -> Handle<()> {
+        if self.journal.may_go_ahead() {
+            return Handle::from_future(async { Ok(()) });
+        }
         let (sender, synced) = oneshot::channel();
         self.journal.after_sync(move || _ = sender.send(()));
         // If the log fails, the witness starts again. An error would only make the engine panic first.

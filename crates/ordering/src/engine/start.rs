@@ -12,7 +12,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::{NZDuration, NZU32, NZUsize, ordered::Set};
-use hollowmere_host::Runtime;
+use hollowmere_host::{Layered, Runtime};
 use hollowmere_network::Channel;
 use std::{num::NonZeroU64, time::Duration};
 
@@ -57,7 +57,9 @@ impl Engine {
         links.give_up(View(0));
         let [votes, quorums, repair] = [Channel::Votes, Channel::Quorums, Channel::Repair]
             .map(|channel| links.channel(channel));
-        simplex::Engine::new(self.context(context), config).start(votes, quorums, repair)
+        links.hold_until_synced();
+        let context = Layered { inner: context, layer: self.journal.ahead_of_the_disk() };
+        simplex::Engine::new(context, config).start(votes, quorums, repair)
     }
 }
 

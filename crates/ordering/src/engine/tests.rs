@@ -7,7 +7,7 @@ use commonware_consensus::simplex::types::{
     Attributable, Finalize, Notarize, Nullification, Nullify, Proposal,
 };
 use commonware_cryptography::certificate::Scheme as _;
-use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+use commonware_runtime::{Clock, Handle, Runner, Supervisor, deterministic};
 use commonware_utils::{Faults, N3f1, iter::NonEmpty};
 use hollowmere_host::wal::{Log, Opened};
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
@@ -17,11 +17,12 @@ use std::{sync::Mutex, time::Duration};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 #[derive(Default)]
-struct Sent(Mutex<Vec<Vote>>);
+struct Sent(Mutex<Vec<Vote>>, Mutex<Vec<Channel>>);
 
 impl Outbox for Sent {
     fn send(&self, _: To, channel: Channel, message: Bytes) {
         self.0.lock().unwrap().extend(decode_vote(&message).filter(|_| channel == Channel::Votes));
+        self.1.lock().unwrap().push(channel);
     }
 }
 
@@ -36,12 +37,13 @@ struct Bench {
     reports: UnboundedReceiver<Report>,
     inbox: Inbox,
     sent: Arc<Sent>,
+    writer: Handle<commonware_runtime::Error>,
 }
 
 impl Bench {
     async fn open(context: deterministic::Context, witness_count: usize) -> Self {
         let committee = TestCommittee::of(witness_count);
-        let Opened { log, entries, .. } =
+        let Opened { log, entries, writer } =
             Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let (founding, journal) = (committee.founding.clone(), Journal::recover(log, &entries));
         let (engine, _) = Engine::open(
@@ -66,7 +68,7 @@ impl Bench {
         let signers = committee.keys.iter().take(committee.founding.committees.founders().quorum());
         let schemes =
             signers.map(|key| scheme(committee.founding.committees.newest(), key)).collect();
-        Self { context, committee, schemes, engine, links, reports, inbox, sent }
+        Self { context, committee, schemes, engine, links, reports, inbox, sent, writer }
     }
 
     async fn start(&mut self) {
@@ -182,6 +184,42 @@ fn the_engine_votes_only_when_the_ghost_speaks_and_no_peer_can_speak_for_the_gho
         bench.links.give_up(View(1));
         bench.settle().await;
         assert!(matches!(bench.sent.0.lock().unwrap()[0], Vote::Nullify(_)));
+    });
+}
+
+/// Among five, the ghost and the engine's own unsynced vote complete a quorum.
+#[test]
+fn beside_a_disk_that_hangs_the_engine_goes_on_and_nothing_that_it_signs_leaves() {
+    for witness_count in [4, 5] {
+        deterministic::Runner::default().start(|context| async move {
+            let mut bench = Bench::open(context, witness_count).await;
+            bench.start().await;
+            bench.writer.abort();
+            let (proposal, peers) =
+                (bench.motion().in_view(Epoch(0), View(1)), 1..bench.schemes.len());
+            bench.links.propose(View(1), bench.motion());
+            bench.hear(peers, |it| Notarize::sign(it, proposal.clone()).map(Vote::Notarize));
+            assert_eq!(bench.settle().await, [""; 0]);
+            assert_eq!(*bench.sent.1.lock().unwrap(), []);
+            bench.engine.read_journal(&bench.context).await.unwrap();
+            let has_voted_twice = bench.engine.remembered.contains(&(View(1), false));
+            assert_eq!(has_voted_twice, witness_count == 5);
+        });
+    }
+}
+
+#[test]
+fn a_finalization_that_is_not_on_the_disk_is_not_reported() {
+    deterministic::Runner::default().start(|context| async move {
+        let mut bench = Bench::open(context, 4).await;
+        bench.start().await;
+        let proposal = bench.motion().in_view(Epoch(0), View(1));
+        bench.links.propose(View(1), bench.motion());
+        bench.completes(|it| Notarize::sign(it, proposal.clone()).map(Vote::Notarize)).await;
+        bench.writer.abort();
+        let finalize = |it: &Scheme| Finalize::sign(it, proposal.clone()).map(Vote::Finalize);
+        assert_eq!(bench.completes(finalize).await, [""; 0]);
+        assert!(bench.engine.read_journal(&bench.context).await.unwrap().is_some());
     });
 }
 

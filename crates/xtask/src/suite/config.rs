@@ -30,7 +30,7 @@ const SIMULATED: &[&str] = &[
     "history::history",
     "lab::(assumptions|buried_ticks|cheats|full_house|held_certificates|known_issues|long_faults)",
     "lab::(lost_disks|overload|players|reopening|simulator|skipped_ticks)",
-    "lab::(modules|relays|spectators|storms)",
+    "lab::(bare_quorum|modules|relays|spectators|storms)",
     "lab::(succession|upgrades|work|wrong_folders)",
     "network::links",
     "(lab|ordering|protocol|state)",

@@ -1,6 +1,6 @@
 //! What the engine asks and tells: whether to vote for a cut, which quorums it has, and who cheats.
 
-use super::{Links, Question, Report};
+use super::{Links, Question, Report, outlet::Output};
 use crate::engine::{Digest, Final, Motion, Quorum, Scheme, View, split};
 use commonware_actor::Feedback;
 use commonware_codec::Encode;
@@ -64,7 +64,8 @@ impl Reporter for Links {
             Activity::Finalization(finalization) => Report::Final(Final(finalization)),
             _ => return Feedback::Ok,
         };
-        self.0.reports.send(report).map_or(Feedback::Closed, |()| Feedback::Ok)
+        self.put_out(Output::Report(report));
+        Feedback::Ok
     }
 }
 

@@ -1,6 +1,6 @@
 //! The engine's three channels, on our links.
 
-use super::Links;
+use super::{Links, outlet::Output};
 use crate::engine::Quorum;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -95,9 +95,7 @@ impl CheckedSender for Link {
     fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
         let message = Bytes::from(message.into().coalesce());
         if self.channel == Channel::Votes {
-            if self.links.gate().handle_own(message.clone()) {
-                self.links.echo(self.links.0.me, &message);
-            }
+            self.links.put_out(Output::Vote(message));
             return Unreliable::new(Feedback::Ok);
         }
         // No link leads to that seat, so the engine should ask another at once.
@@ -113,9 +111,7 @@ impl CheckedSender for Link {
             );
         let to =
             if is_routine && self.to == [To::All] { self.links.gossip_peers() } else { self.to };
-        for to in to {
-            self.links.0.outbox.send(to, self.channel, message.clone());
-        }
+        self.links.put_out(Output::Message(to, self.channel, message));
         Unreliable::new(Feedback::Ok)
     }
 }
