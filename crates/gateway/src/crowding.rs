@@ -6,8 +6,7 @@
 
 use hollowmere_witness::LaneLoad;
 
-/// Demands include headroom, so the lane's actions may be about 1.45 times the median's.
-const SLACK: f64 = 1.4;
+const SLACK: f64 = 1.45;
 /// The weight of the newest tick in each average.
 const NEWEST: f64 = 0.25;
 /// A backlog after a halt is gone sooner.

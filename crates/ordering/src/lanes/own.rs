@@ -31,8 +31,8 @@ pub struct OwnLane {
     is_held_up: bool,
     /// Whether the lanes of the final cut demand more than its cap.
     is_cap_short: bool,
-    /// Whether the door has turned players away since `peak` last faded.
-    was_full: bool,
+    /// What the door wanted, if it has turned players away since `peak` last faded.
+    wanted: Option<usize>,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -82,7 +82,7 @@ impl OwnLane {
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
             is_cap_short: false,
-            was_full: false,
+            wanted: None,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -136,15 +136,18 @@ impl OwnLane {
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
     pub fn handle_full_door(&mut self, cap: u32) {
-        self.was_full = true;
-        self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
+        let wanted = (self.share * 5 / 4).max(even_share(&self.founding, cap));
+        (self.wanted, self.peak) = (Some(wanted), self.peak.max(wanted));
     }
 
-    /// Actions come at random, so a tick's work varies by about twice its square root. Four times
-    /// that is enough headroom, and leaves the rest to the busier lanes.
+    /// Only what the lane has needed. An ample cap spreads its spare room over all lanes anyway, and
+    /// under a short one, room that one lane keeps in reserve is work that another refuses.
     fn demand(&self, cap: u32) -> Demand {
         let left_out = self.waiting(|meant| self.overflowed(meant));
-        Demand { work: (self.peak + 8 * self.peak.isqrt() + left_out) as u32, cap }
+        static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("HM_ROOM").unwrap());
+        let n: usize = K[1..].parse().unwrap();
+        let room = match &K[..1] { "s" => n * self.peak.isqrt(), "p" => self.peak / n, _ => even_share(&self.founding, cap) / n };
+        Demand { work: (self.peak + room + left_out) as u32, cap }
     }
 
     /// Those in flight, oldest first.
@@ -182,8 +185,11 @@ impl OwnLane {
         if self.admitted.0 != tick {
             // While the cap is short, room for a backlog that is gone is taken from a lane that still has one.
             let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
-            let has_spare = !std::mem::take(&mut self.was_full);
-            self.peak = if self.is_cap_short && has_spare { faded.min(halved) } else { faded };
+            self.peak = match self.wanted.take() {
+                Some(wanted) => faded.max(wanted),
+                None if self.is_cap_short => faded.min(halved),
+                None => faded,
+            };
             self.admitted = (tick, 0);
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
