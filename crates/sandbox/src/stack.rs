@@ -8,8 +8,8 @@
 use crate::{costs, imports::Host, rewrite, validate::Valid};
 use wasmtime::{InstancePre, Store, Trap, TypedFunc};
 
-/// Enough for what Rust's compiler emits, so that such a module is compiled only once.
-pub const USUAL_BYTES: usize = 3 << 20;
+/// A module that needs more is compiled twice. Hollowmere's needs a sixth, and any thread has this much.
+pub const USUAL_BYTES: usize = 1 << 20;
 /// For the engine's own frames below and above the module's, the ledger's among them.
 const ENGINE_BYTES: usize = 256 << 10;
 /// For the two small functions that [`rewrite`] adds to a call, and Wasmtime's way into it.
