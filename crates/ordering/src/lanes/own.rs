@@ -17,6 +17,9 @@ use std::{collections::VecDeque, sync::Arc};
 /// A lane is left out once so many final cuts in a row have named none of its batches in flight.
 /// That is 10 s on the clock, and longer than it takes to replace a leader who censors.
 const LEFT_OUT_CUTS: u32 = 16;
+/// All lanes together keep this part of the cap in reserve. Without any, lanes that take all they can get
+/// would leave the others no room for chance. With more, a busy lane would refuse work that the cap has room for.
+const HEADROOM_PART: usize = 12;
 
 pub struct OwnLane {
     founding: Arc<EpochFounding>,
@@ -31,8 +34,8 @@ pub struct OwnLane {
     is_held_up: bool,
     /// Whether the lanes of the final cut demand more than its cap.
     is_cap_short: bool,
-    /// What the door wanted, if it has turned players away since `peak` last faded.
-    wanted: Option<usize>,
+    /// Whether the door has turned players away since `peak` last faded.
+    was_full: bool,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -82,7 +85,7 @@ impl OwnLane {
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
             is_cap_short: false,
-            wanted: None,
+            was_full: false,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -136,18 +139,17 @@ impl OwnLane {
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
     pub fn handle_full_door(&mut self, cap: u32) {
-        let wanted = (self.share * 5 / 4).max(even_share(&self.founding, cap));
-        (self.wanted, self.peak) = (Some(wanted), self.peak.max(wanted));
+        self.was_full = true;
+        self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
-    /// Only what the lane has needed. An ample cap spreads its spare room over all lanes anyway, and
-    /// under a short one, room that one lane keeps in reserve is work that another refuses.
     fn demand(&self, cap: u32) -> Demand {
         let left_out = self.waiting(|meant| self.overflowed(meant));
-        static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("HM_ROOM").unwrap());
-        let n: usize = K[1..].parse().unwrap();
-        let room = match &K[..1] { "s" => n * self.peak.isqrt(), "p" => self.peak / n, _ => even_share(&self.founding, cap) / n };
-        Demand { work: (self.peak + room + left_out) as u32, cap }
+        Demand { work: (self.peak + self.headroom(cap) + left_out) as u32, cap }
+    }
+
+    fn headroom(&self, cap: u32) -> usize {
+        even_share(&self.founding, cap) / HEADROOM_PART
     }
 
     /// Those in flight, oldest first.
@@ -182,20 +184,23 @@ impl OwnLane {
         // One such join would stop the lane.
         actions.retain(|action| self.founding.may_carry(self.lane, action));
         let Seal { start, announce, at: sealed_at, tick, closing, cap, .. } = seal;
+        let told_cap = self.batches().next_back().map_or(self.final_cap, |it| it.demand.cap);
+        let cap = cap.unwrap_or(told_cap);
         if self.admitted.0 != tick {
-            // While the cap is short, room for a backlog that is gone is taken from a lane that still has one.
-            let (faded, halved) = (self.peak * 7 / 8, self.admitted.1.max(self.peak / 2));
-            self.peak = match self.wanted.take() {
-                Some(wanted) => faded.max(wanted),
-                None if self.is_cap_short => faded.min(halved),
-                None => faded,
+            let faded = self.peak * 7 / 8;
+            self.peak = if std::mem::take(&mut self.was_full) {
+                faded.max(even_share(&self.founding, cap) - self.headroom(cap))
+            } else if self.is_cap_short {
+                // Room for a backlog that is gone is taken from a lane that still has one.
+                faded.min(self.admitted.1.max(self.peak / 2))
+            } else {
+                faded
             };
             self.admitted = (tick, 0);
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
         self.peak = self.peak.max(self.admitted.1);
-        let told_cap = self.batches().next_back().map_or(self.final_cap, |it| it.demand.cap);
-        let demand = self.demand(cap.unwrap_or(told_cap));
+        let demand = self.demand(cap);
         self.unsealed.extend(actions);
 
         // An idle lane's word on the cap counts as much as a busy one's.

@@ -150,7 +150,6 @@ fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
 #[test]
 fn under_a_tight_cap_no_lane_keeps_room_in_reserve_that_a_busier_one_needs() {
     let refused = Doors::with_cap(64, 31_500).play(PEAK_ACTIONS, (64, 0.5), false);
-    println!("FIG tight {} tighter {} stuffed {}", refused[10..].iter().sum::<usize>() / 20, Doors::with_cap(64, 28_000).play(PEAK_ACTIONS, (64, 0.5), false)[10..].iter().sum::<usize>() / 20, Doors::new(64).play(PEAK_ACTIONS, (43, 0.5), true)[5..].iter().sum::<usize>() / 25);
     assert!(refused[10..].iter().sum::<usize>() < 20 * PEAK_ACTIONS / 100, "{refused:?}");
 }
 
