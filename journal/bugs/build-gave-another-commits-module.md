@@ -12,4 +12,4 @@
 
 **Beside it.** `rust = "1.96"` installed a compiler at every build and then refused it. It is now refused at once. An empty `XDG_CACHE_HOME` meant the current folder, where a `rustc` might lie, and is now ignored.
 
-**Tests.** `crates/kit/tests/builds.rs`. SEEN2
+**Tests.** `crates/kit/tests/builds.rs`. The three on stale modules were seen failing without the fix. That of the pin was not run without it, since it would install a compiler.

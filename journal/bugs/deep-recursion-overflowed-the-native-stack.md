@@ -26,4 +26,4 @@ The stack is the largest `frame * 98,304 / weight`, and one frame more. Wasmtime
 **Cost.** One more added function to compile. A module that needs over 1 MiB is compiled twice, since Wasmtime fixes the stack before compiling. A thread with less than the need maps a stack for each call.
 Ordinary modules gain: they asked for 3.25 MiB, so the gateway's threads of 2 MiB mapped and unmapped a stack for each description. They now ask for 1.25 MiB.
 
-**Test.** `frames_that_are_far_larger_than_their_weight_still_meet_the_limit_on_depth`. SEEN1
+**Test.** `frames_that_are_far_larger_than_their_weight_still_meet_the_limit_on_depth`. It was seen failing without the fix, with "call stack exhausted".

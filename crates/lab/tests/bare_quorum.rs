@@ -6,8 +6,8 @@ use hollowmere_lab::{
 };
 use rayon::prelude::*;
 
-/// One witness's syncs take so much longer from 3 s on, and two of the seven die at 20 s.
-fn beside_a_slow_disk(seed: u64, delay_ms: u32, slow_for_s: u32) -> Judged {
+/// One witness's syncs take so much longer from 3 s and from 18 s on. Two of the seven die at 20 s.
+fn beside_a_slow_disk(seed: u64, [first_ms, then_ms]: [u32; 2]) -> Judged {
     let workload: Workload = format!(
         "name = 'bare-quorum'
         seed = {seed}
@@ -16,7 +16,8 @@ fn beside_a_slow_disk(seed: u64, delay_ms: u32, slow_for_s: u32) -> Judged {
         simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
         phase = [{{ for_s = 20, online = 100, actions_per_s = 100, mix = {{ move = 1 }} }}, {{ for_s = 20 }}]
         fault = [
-            {{ at_s = 3, do = 'slow_disk', who = {{ ids = [1] }}, delay_ms = {delay_ms}, for_s = {slow_for_s} }},
+            {{ at_s = 3, do = 'slow_disk', who = {{ ids = [1] }}, delay_ms = {first_ms}, for_s = 15 }},
+            {{ at_s = 18, do = 'slow_disk', who = {{ ids = [1] }}, delay_ms = {then_ms}, for_s = 22 }},
             {{ at_s = 20, do = 'kill', who = {{ ids = [5, 6] }} }},
         ]"
     )
@@ -33,13 +34,13 @@ fn assert_no_tick_takes_over_2_s(Judged { report, failures, .. }: Judged) {
 }
 
 #[test]
-fn a_disk_with_syncs_of_150_ms_makes_no_tick_late() {
-    let play = |seed| assert_no_tick_takes_over_2_s(beside_a_slow_disk(seed, 150, 37));
+fn a_disk_with_syncs_of_200_ms_makes_no_tick_late() {
+    let play = |seed| assert_no_tick_takes_over_2_s(beside_a_slow_disk(seed, [200, 200]));
     (1..=3).into_par_iter().for_each(play);
 }
 
 #[test]
 fn a_disk_that_was_very_slow_leaves_no_queue_for_the_world_to_wait_for() {
-    let play = |seed| assert_no_tick_takes_over_2_s(beside_a_slow_disk(seed, 1_000, 16));
+    let play = |seed| assert_no_tick_takes_over_2_s(beside_a_slow_disk(seed, [1_000, 100]));
     (1..=3).into_par_iter().for_each(play);
 }
