@@ -11,7 +11,7 @@ use hollowmere_protocol::{
 };
 use object_store::{
     GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, aws::AmazonS3Builder,
-    local::LocalFileSystem, memory::InMemory, path::Path, prefix::PrefixStore,
+    memory::InMemory, path::Path,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -102,22 +102,16 @@ impl Archive {
         Self::folder_unmade(&root)
     }
 
-    /// Makes no folder before the first write, so its disk may still be away. `root` is absolute, and has no links.
+    /// Does not look at the folder, so its disk may be away, dead or hung.
     pub fn folder_unmade(root: &std::path::Path) -> Result<Self, ArchiveError> {
-        let unusable = |error| ArchiveError::Folder(root.display().to_string(), error);
-        let pool = Arc::new(Pool::with_threads().map_err(unusable)?);
-        // The store takes only a folder that is there.
-        let there = root.ancestors().find(|it| it.exists()).unwrap_or(root);
-        let folder = LocalFileSystem::new_with_prefix(there)?.with_fsync(true);
-        let store = DirectFolder { folder, pool: pool.clone() };
-        let archive = match &*root.strip_prefix(there).unwrap_or(root).to_string_lossy() {
-            "" => Self::new(store),
-            rest => {
-                let rest = Path::parse(rest).map_err(object_store::Error::from)?;
-                Self::new(PrefixStore::new(store, rest))
-            }
-        };
-        Ok(Self { pool, root: Some(root.into()), ..archive })
+        let pool = Pool::of_folder(root.into());
+        let pool = pool.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))?;
+        Ok(Self::folder_on(root.into(), Arc::new(pool)))
+    }
+
+    fn folder_on(root: Arc<std::path::Path>, pool: Arc<Pool>) -> Self {
+        let store = DirectFolder { root: root.clone(), pool: pool.clone() };
+        Self { pool, root: Some(root), ..Self::new(store) }
     }
 
     /// For the simulator. Clones share their contents.
@@ -131,19 +125,18 @@ impl Archive {
     }
 
     /// The same archive, which fails like one that is down whenever `guard` does. That may block.
-    pub fn guarded(&self, guard: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+    /// A folder is used only if it has the [identity](crate::HeldFolder::identity) that `guard` gives.
+    pub fn guarded(&self, guard: impl Fn() -> io::Result<u128> + Send + Sync + 'static) -> Self {
         let mut pool = Pool::clone(&self.pool);
         pool.guard = Some(Arc::new(guard));
-        Self { pool: Arc::new(pool), ..self.clone() }
+        match self.root.clone() {
+            Some(root) => Self::folder_on(root, Arc::new(pool)),
+            None => Self { pool: Arc::new(pool), ..self.clone() },
+        }
     }
 
     pub fn is_folder(&self) -> bool {
         self.root.is_some()
-    }
-
-    /// Without links.
-    pub fn folder_path(&self) -> Option<&std::path::Path> {
-        self.root.as_deref()
     }
 
     pub(crate) fn is_bucket(&self) -> bool {
@@ -283,8 +276,7 @@ impl WorldArchive {
         work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ArchiveError> {
         let Some(root) = &self.root else { return Ok(T::default()) };
-        let folder = root.clone();
-        let done = self.pool.blocking(move || work(&folder)).await;
+        let done = self.pool.in_folder(work).await;
         done.map_err(|error| ArchiveError::Folder(root.display().to_string(), error))
     }
 
@@ -292,7 +284,7 @@ impl WorldArchive {
     /// alone, and so may its name.
     async fn sync(&self, path: &Path) -> bool {
         let name = path.clone();
-        if self.in_folder(move |root| folder::sync(&root.join(name.as_ref()))).await.is_err() {
+        if self.in_folder(move |root| folder::sync(root, name.as_ref())).await.is_err() {
             self.unsynced.lock().insert(path.clone());
         }
         !self.unsynced.lock().contains(path)

@@ -3,6 +3,7 @@
 //! A segment is written once and seldom read again. Through the cache, the kernel would find and clear
 //! a page for every 4 KiB, twice with the read back, and would push out the state's pages for them.
 
+use crate::folder;
 use crate::pool::Pool;
 use crate::segment::SEGMENT_BYTES_MAX;
 use bytes::Bytes;
@@ -27,32 +28,57 @@ const WRITE_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct InChunks;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct DirectFolder {
-    pub folder: LocalFileSystem,
+    pub root: Arc<std::path::Path>,
     pub pool: Arc<Pool>,
+}
+
+impl DirectFolder {
+    /// `work` gets the object's file, and gives `None` if there is none.
+    async fn with_file<T: Send + 'static>(
+        &self,
+        at: &Path,
+        work: impl FnOnce(&std::path::Path) -> io::Result<Option<T>> + Send + 'static,
+    ) -> Result<T> {
+        let name = at.to_string();
+        let done = self.pool.in_folder(move |root| work(&root.join(name))).await;
+        done.map_err(|error| failure(at, error))?.ok_or_else(|| absence(at))
+    }
+
+    /// For the calls that only tools make. It goes by the folder's name, and asks no guard.
+    fn by_name(&self) -> Result<LocalFileSystem> {
+        Ok(LocalFileSystem::new_with_prefix(&self.root)?.with_fsync(true))
+    }
 }
 
 #[async_trait::async_trait]
 impl ObjectStore for DirectFolder {
     async fn put_opts(&self, at: &Path, parts: PutPayload, how: PutOptions) -> Result<PutResult> {
         if how != PutOptions::default() {
-            return self.folder.put_opts(at, parts, how).await;
+            return self.by_name()?.put_opts(at, parts, how).await;
         }
-        let (path, depth) = (self.folder.path_to_filesystem(at)?, at.parts().count());
-        self.pool
-            .blocking(move || put(&path, depth, &parts))
-            .await
-            .map_err(|error| failure(at, error))?;
+        let depth = at.parts().count();
+        self.with_file(at, move |path| put(path, depth, &parts).map(Some)).await?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         let is_whole = !how.head && how.range.is_none();
         let is_in_chunks = how.extensions.get::<InChunks>().is_some();
-        let object = self.folder.get_opts(at, how).await?;
-        let length = object.meta.size;
-        let payload = match object.payload {
+        let (file, about) = self.with_file(at, open).await?;
+        let (length, modified) = (about.len(), about.modified().map_err(|it| failure(at, it))?);
+        let meta = ObjectMeta {
+            location: at.clone(),
+            last_modified: modified.into(),
+            size: length,
+            e_tag: None,
+            version: None,
+        };
+        how.check_preconditions(&meta)?;
+        let range = how.range.map_or(Ok(0..length), |range| range.as_range(length));
+        let range = range.map_err(|error| failure(at, io::Error::other(error)))?;
+        let payload = match GetResultPayload::File(file, self.root.join(at.as_ref())) {
             GetResultPayload::File(file, _) if is_whole && is_in_chunks => {
                 let (file, pool, at) = (Arc::new(file), self.pool.clone(), at.clone());
                 let chunks = stream::iter((0..length).step_by(WRITE_BYTES)).then(move |start| {
@@ -69,7 +95,8 @@ impl ObjectStore for DirectFolder {
             }
             payload => payload,
         };
-        Ok(GetResult { payload, ..object })
+        let (attributes, extensions) = Default::default();
+        Ok(GetResult { payload, meta, range, attributes, extensions })
     }
 
     async fn put_multipart_opts(
@@ -77,41 +104,82 @@ impl ObjectStore for DirectFolder {
         at: &Path,
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.folder.put_multipart_opts(at, how).await
+        self.by_name()?.put_multipart_opts(at, how).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
-        self.folder.copy_opts(from, to, how).await
+        self.by_name()?.copy_opts(from, to, how).await
     }
 
     async fn rename_opts(&self, from: &Path, to: &Path, how: RenameOptions) -> Result<()> {
-        self.folder.rename_opts(from, to, how).await
+        if how != RenameOptions::default() {
+            return self.by_name()?.rename_opts(from, to, how).await;
+        }
+        let (old, new) = (from.to_string(), to.to_string());
+        let rename = move |root: &std::path::Path| {
+            let Some(()) = if_found(fs::rename(root.join(old), root.join(&new)))? else {
+                return Ok(None);
+            };
+            let folder = new.rsplit_once('/').map_or("", |(folder, _)| folder);
+            folder::sync(root, folder).map(Some)
+        };
+        let renamed = self.pool.in_folder(rename).await;
+        renamed.map_err(|error| failure(from, error))?.ok_or_else(|| absence(from))
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.folder.delete_stream(paths)
+        let store = self.clone();
+        let delete = move |at: Path| {
+            let store = store.clone();
+            async move {
+                store.with_file(&at, |path| if_found(fs::remove_file(path))).await.map(|()| at)
+            }
+        };
+        paths.and_then(delete).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.folder.list(prefix)
+        match self.by_name() {
+            Ok(store) => store.list(prefix),
+            Err(error) => stream::iter([Err(error)]).boxed(),
+        }
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.folder.list_with_delimiter(prefix).await
+        self.by_name()?.list_with_delimiter(prefix).await
     }
 }
 
 impl fmt::Display for DirectFolder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.folder.fmt(f)
+        self.root.display().fmt(f)
     }
 }
 
 fn failure(at: &Path, error: io::Error) -> object_store::Error {
     object_store::Error::Generic { store: "folder", source: format!("{at}: {error}").into() }
+}
+
+fn absence(at: &Path) -> object_store::Error {
+    let source = io::Error::from(ErrorKind::NotFound).into();
+    object_store::Error::NotFound { path: at.to_string(), source }
+}
+
+/// A file in a folder's place is an error here, and no absence.
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn open(path: &std::path::Path) -> io::Result<Option<(File, fs::Metadata)>> {
+    let Some(file) = if_found(File::open(path))? else { return Ok(None) };
+    let about = file.metadata()?;
+    Ok((!about.is_dir()).then_some((file, about)))
 }
 
 /// The file appears whole or not at all, and is durable with its name once this succeeds. It lies so

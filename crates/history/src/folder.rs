@@ -25,9 +25,10 @@ pub(crate) fn names(folder: &Path) -> io::Result<Vec<String>> {
     entries.filter_map(|it| it.map(|it| it.file_name().into_string().ok()).transpose()).collect()
 }
 
-/// Syncs a file, its folder and the archive's folder.
-pub(crate) fn sync(file: &Path) -> io::Result<()> {
-    let synced = file.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all());
+/// Syncs a file, and each folder up to the archive's.
+pub(crate) fn sync(root: &Path, name: &str) -> io::Result<()> {
+    let mut names = Path::new(name).ancestors();
+    let synced = names.try_for_each(|it| File::open(root.join(it))?.sync_all());
     if_present(synced).map(drop)
 }
 

@@ -30,4 +30,5 @@ pub mod replay;
 mod seating;
 mod stand_ins;
 
+pub use process::{exit, finish};
 pub use program::{FoundingRules, Program, SHARED_CODE, SpawnBots, main, share_code_if_told};

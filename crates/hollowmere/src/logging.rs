@@ -89,7 +89,8 @@ struct Queue;
 
 impl Write for Queue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if QUEUE.get().is_none_or(|queue| queue.try_send(Entry::Line(line.into())).is_err()) {
+        let shown = crate::node::folder::by_name(&String::from_utf8_lossy(line)).as_bytes().into();
+        if QUEUE.get().is_none_or(|queue| queue.try_send(Entry::Line(shown)).is_err()) {
             DROPPED_LINES.fetch_add(1, Relaxed);
         }
         Ok(line.len())

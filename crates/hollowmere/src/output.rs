@@ -33,7 +33,7 @@ pub fn advise_to_run(program: &str) {
 }
 
 pub fn advised(text: fmt::Arguments) -> String {
-    let text = text.to_string();
+    let text = crate::node::folder::by_name(&text.to_string()).into_owned();
     PROGRAM.get().map(|program| text.replace("`hollowmere ", program)).unwrap_or(text)
 }
 

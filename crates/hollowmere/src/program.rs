@@ -7,18 +7,30 @@
 //! }
 //! ```
 
-use std::{process::ExitCode, sync::Arc, sync::atomic::AtomicU64};
+use std::{
+    panic::{self, AssertUnwindSafe},
+    process::ExitCode,
+    sync::Arc,
+    sync::atomic::AtomicU64,
+};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use axum::Router;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use hollowmere_game::Game;
 use hollowmere_governance::chunks::ModuleName;
 use hollowmere_protocol::{Founding, FoundingRecord, Hash};
 use hollowmere_sandbox::Library;
 use hollowmere_state::check_params;
 
-use crate::{candidate::Candidate, commands::EngineCommand};
+use crate::{
+    candidate::Candidate,
+    commands::EngineCommand,
+    process::{self, BlockedStops},
+};
+
+/// As Rust has it.
+const PANIC_STATUS: i32 = 101;
 
 /// The variable that names a folder for compiled modules. `dev` and the test suite set it.
 pub const SHARED_CODE: &str = "HOLLOWMERE_SHARED_CODE";
@@ -152,21 +164,28 @@ impl Program {
     }
 }
 
-/// Parses the command line, sets up logging, and prints an error if `run` gives one.
+/// Parses the command line, sets up logging, and prints an error if `run` gives one. Ends the process
+/// without returning, since threads may still be running.
 pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> ExitCode {
+    let stops = BlockedStops::new();
     crate::memory::keep_what_is_freed();
     crate::node::bugs::hush_panics_of_rules();
-    share_code_if_told();
-    let cli = Cli::<C>::parse();
-    let done = cli.logging.init().and_then(|()| run(cli.command));
+    let mut matches = Cli::<C>::command().get_matches();
+    let is_node = matches!(matches.subcommand_name(), Some("witness" | "relay"));
+    let cli = Cli::<C>::from_arg_matches_mut(&mut matches).unwrap_or_else(|error| error.exit());
+    let run = AssertUnwindSafe(|| {
+        cli.logging.init()?;
+        if is_node { stops.watch() } else { stops.unblock() }
+            .context("cannot watch for signals")?;
+        share_code_if_told();
+        run(cli.command).and_then(|()| crate::output::check())
+    });
+    let Ok(done) = panic::catch_unwind(run) else { process::finish(PANIC_STATUS) };
+    let Err(error) = done else { process::finish(0) };
+    process::begin_to_fail(1);
     crate::logging::flush();
-    match done.and_then(|()| crate::output::check()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            // It may quote a file that a witness gave.
-            let text = format!("{error:#}").replace(|c: char| c.is_control() && c != '\n', " ");
-            eprintln!("error: {}", crate::remote::without_passwords(&text));
-            ExitCode::FAILURE
-        }
-    }
+    // It may quote a file that a witness gave.
+    let text = format!("{error:#}").replace(|c: char| c.is_control() && c != '\n', " ");
+    eprintln!("error: {}", crate::remote::without_passwords(&text));
+    process::finish(1)
 }

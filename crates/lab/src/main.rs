@@ -1,6 +1,6 @@
 //! The lab's command line. Each command exits 0 only if every promise was kept.
 
-use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
+use std::{io::IsTerminal, path::PathBuf};
 
 use anyhow::Result;
 use clap::Parser;
@@ -87,7 +87,7 @@ fn run(command: Command) -> Result<bool> {
     }
 }
 
-fn main() -> ExitCode {
+fn main() {
     trial::prepare_process();
     hollowmere::share_code_if_told();
     let filter = EnvFilter::try_from_default_env()
@@ -97,12 +97,11 @@ fn main() -> ExitCode {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
-    match run(Command::parse()) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::FAILURE,
+    hollowmere::finish(match run(Command::parse()) {
+        Ok(has_passed) => i32::from(!has_passed),
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::from(2)
+            2
         }
-    }
+    })
 }

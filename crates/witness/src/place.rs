@@ -1,7 +1,9 @@
-//! Files are opened by their paths, and a path leads to another folder once a disk is mounted or unmounted.
-//! A run of the driver has judged only the folders that it began on, so it reads and writes no others.
+//! A run of the driver has judged only the folders that it began on, so it reads and writes no others: the
+//! node holds the log and the state open, and each call to the archive holds the folder that was approved.
 //!
-//! It ends if the log or the state is away. Without the archive it goes on, and ends if another takes its place.
+//! So no check here keeps a file in its place. The checks notice that the operator has taken a folder away,
+//! or put another in its place. A run ends if the log or the state is away. Without the archive it goes on,
+//! and ends if another takes its place.
 
 use crate::{
     Config,
@@ -38,7 +40,7 @@ pub(crate) fn guard_archive(config: &mut Config, replaced: Option<Arc<Notify>>) 
         let found = find()?;
         let Some(replaced) = replaced.as_ref().filter(|_| found != *first.get_or_init(|| found))
         else {
-            return Ok(());
+            return Ok(found);
         };
         replaced.notify_one();
         Err(archive_replaced())

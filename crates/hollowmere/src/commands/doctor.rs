@@ -7,7 +7,6 @@ use std::{
     collections::BTreeSet,
     fs,
     io::Write,
-    path::Path,
     time::{Duration, Instant},
 };
 
@@ -64,12 +63,13 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         ("peers", peers),
         ("urls", check_urls(&config, &founding).await),
         ("clock", judge_clock(offsets.into_iter().flatten().collect())),
-        ("sync", sync_times_ms(&config.log_folder).map_or_else(unwritable, judge_sync)),
+        ("sync", sync_times_ms(&config).map_or_else(unwritable, judge_sync)),
         ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
         ("archive", own::check_archive(&config).await),
         ("open files", judge_open_files(node::raise_open_files_limit(), &config.limits)),
     ];
     findings.extend(own::check_keys_disk(&config).map(|finding| ("key", finding)));
+    findings.extend(own::check_note_of_mounts(&config).map(|finding| ("mounts", finding)));
     show(&findings)
 }
 
@@ -197,9 +197,9 @@ async fn clock_offset_ms(url: &str, founding: &Founding) -> Option<i64> {
     samples.into_iter().min().map(|(_, offset)| offset)
 }
 
-fn sync_times_ms(folder: &Path) -> std::io::Result<Vec<u128>> {
-    fs::create_dir_all(folder)?;
-    let mut file = tempfile::tempfile_in(folder)?;
+fn sync_times_ms(config: &Config) -> std::io::Result<Vec<u128>> {
+    let folder = folder::Mounts::of(config).make(&config.log_folder)?;
+    let mut file = tempfile::tempfile_in(folder.path())?;
     let sync = |_| {
         let started = Instant::now();
         file.write_all(&[0x5a; 32 << 10])?;
@@ -209,7 +209,7 @@ fn sync_times_ms(folder: &Path) -> std::io::Result<Vec<u128>> {
 }
 
 fn check_room(config: &Config, founding: &Founding) -> std::io::Result<Finding> {
-    fs::create_dir_all(&config.state_folder)?;
+    folder::Mounts::of(config).make(&config.state_folder)?;
     let held = fs::read_dir(folder::files_in(&config.state_folder)).into_iter().flatten();
     let held: u64 = held.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
     let state_mb = (folder::free_bytes(&config.state_folder)? + held) / 1_000_000;

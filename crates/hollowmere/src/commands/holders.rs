@@ -6,18 +6,22 @@
 //! which loses nothing. Where history is shared, a witness says so only while the pledges of its
 //! committee leave every shared chapter its slack.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::Context;
 use futures::future::join_all;
-use hollowmere_history::{Archive, ArchiveError, copy_log};
+use hollowmere_history::{HeldFolder, copy_log};
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Committee, Founding, Handover, decode, encode};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     files, holding,
-    node::{self, addresses, config, folder},
+    node::{
+        self, addresses,
+        config::{self, Config},
+        folder::{self, Mounts},
+    },
     remote::{Remotes, is_sound_url},
 };
 
@@ -28,7 +32,9 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     config.refuse_root_in_anothers_folder()?;
     let founding = files::read_founding(&config.founding)?;
     node::learn_chain(&config, &founding)?;
-    let key = folder::witness_of(&config.log_folder).with_context(|| {
+    let log = HeldFolder::open(&config.log_folder).ok();
+    let found = log.and_then(|log| Some((folder::witness_of(log.path())?, log)));
+    let (key, log) = found.with_context(|| {
         format!(
             "{} is no witness's log; run this in the leaver's folder",
             config.log_folder.display()
@@ -53,10 +59,10 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
             let mut failure = None;
             // The witness may have been stopped before it did that, and cannot start without its key.
             if !is_log_archived {
-                let archived = archive_log(&config, &founding).await;
+                let archived = archive_log(log.path(), &config, &founding).await;
                 is_log_archived = archived.is_ok();
                 failure =
-                    archived.err().map(|it| format!(". It lacks your log's ticks so far: {it}"));
+                    archived.err().map(|it| format!(". It lacks your log's ticks so far: {it:#}"));
             }
             format!(
                 "{count} of the {needed} witnesses needed hold all history through tick {last}. \
@@ -72,9 +78,15 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     }
 }
 
-async fn archive_log(config: &config::Config, founding: &Founding) -> Result<(), ArchiveError> {
-    let log = folder::files_in(&config.log_folder).join("history");
-    copy_log(&log, founding, &Archive::open(&config.archive)?).await
+async fn archive_log(log: &Path, config: &Config, founding: &Founding) -> anyhow::Result<()> {
+    let mut archive = node::open_archive(config)?;
+    if let Some(path) = config.archive_folder() {
+        let mut mounts = Mounts::of(config);
+        mounts.expect_the_archive_of_an_old_log(log, path);
+        let find = mounts.watch_archive(path.into());
+        archive = archive.guarded(move || find());
+    }
+    Ok(copy_log(&folder::files_in(log).join("history"), founding, &archive).await?)
 }
 
 /// Two seats that name one URL are one holder. A newcomer's URL may be anything.

@@ -22,7 +22,7 @@ pub fn run(args: config::Args) -> anyhow::Result<()> {
         config.standing_word == StandingWord::None,
         "a move makes your `standing_word` false; take it out of the settings that stay here first"
     );
-    let _stopped = DataFolder::lock(&config.log_folder)?;
+    let _stopped = DataFolder::lock_on(&Mounts::of(&config), &config.log_folder)?;
     // The service may be handed the key that this command reads from a file.
     for beside in [path, &config.home.join(config::FILE_NAME)] {
         mark::move_out(&config.mark_folder, &config.seal_beside(beside), &founding, key)?;

@@ -102,9 +102,14 @@ pub async fn run(step: Step) -> anyhow::Result<()> {
             let config = config.load()?;
             // A node that waits for a disk takes no orders, and may not be running at all.
             let disks = Mounts::give_up(&config).context("cannot give up a disk")?;
-            disks
-                .iter()
-                .for_each(|at| println!("No disk is expected at {} any more.", at.display()));
+            for (point, is_replaced) in &disks {
+                match is_replaced {
+                    true => {
+                        println!("The disk that is at {} now is expected there.", point.display())
+                    }
+                    false => println!("No disk is expected at {} any more.", point.display()),
+                }
+            }
             if disks.is_empty() {
                 Witness::with(config)?.order(Command::GiveUpFolders).await?;
             }

@@ -14,12 +14,14 @@ use std::{
     },
     panic,
     path::{Path, PathBuf},
-    process, thread,
+    thread,
 };
 
 use anyhow::bail;
 use commonware_runtime::Runner;
 use rustix::io::Errno;
+
+use crate::process;
 
 /// `EX_SOFTWARE`. `deploy/hollowmere.service` does not restart after it, in case the file could not
 /// be written.
@@ -86,23 +88,23 @@ pub fn stop_at_the_first(log_folder: &Path) {
         if thread::current().name().is_some_and(is_spared) {
             return report(None);
         }
-        // The other threads run on while the file is synced, and must not sign meanwhile.
-        hollowmere_host::wal::freeze();
         let text = panic.to_string();
-        if is_shortage(&text) {
+        let (is_short, is_of_links) =
+            (is_shortage(&text), thread::current().name() == Some(LINKS_THREAD));
+        let status = if is_short || is_of_links { PASSING_EXIT_STATUS } else { EXIT_STATUS };
+        process::begin_to_fail(status);
+        if is_short {
             report(Some(
                 "the machine is short of threads, memory or open files; raise TasksMax, LimitNPROC \
                  or LimitNOFILE, or lower `threads`",
             ));
-            process::exit(PASSING_EXIT_STATUS);
-        }
-        if thread::current().name() == Some(LINKS_THREAD) {
+        } else if is_of_links {
             report(Some("the links to other witnesses have failed; report this, and start again"));
-            process::exit(PASSING_EXIT_STATUS);
+        } else {
+            let _ = leave_note(&file, &text);
+            report(None);
         }
-        let _ = leave_note(&file, &text);
-        report(None);
-        process::exit(EXIT_STATUS);
+        process::exit(status);
     }));
 }
 

@@ -283,6 +283,11 @@ impl Config {
         }
     }
 
+    /// `None` for a bucket.
+    pub fn archive_folder(&self) -> Option<&Path> {
+        (!self.archive.contains("://")).then(|| self.archive.as_ref())
+    }
+
     /// For a command that writes into the data folders. The witness could not use what root left there.
     pub fn refuse_root_in_anothers_folder(&self) -> anyhow::Result<()> {
         // A new disk is root's, and says nothing of whose node this is.

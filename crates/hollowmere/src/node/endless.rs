@@ -64,8 +64,7 @@ fn watch() {
             tracing::error!("{sentence}");
         }
         if IS_STOPPING.load(Relaxed) {
-            crate::logging::flush();
-            std::process::exit(0);
+            crate::process::exit(0);
         }
     }
 }

@@ -4,25 +4,32 @@
 //! is read. So a label that is itself damaged is written again, and never keeps a witness down.
 
 pub mod foreign;
+mod names;
 mod place;
+mod way;
 
 use std::{
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, bail, ensure};
 pub(crate) use hollowmere_client::durable::sync_parent;
 use hollowmere_client::durable::{self, Readers};
+use hollowmere_history::HeldFolder;
 use hollowmere_protocol::{Domain, Hash, Upgrade, keys::PublicKey};
-pub use place::{Mounts, NOT_MOUNTED, without_links};
+pub use names::by_name;
+pub use place::{Mounts, NOT_MOUNTED};
 use serde::{Deserialize, Serialize};
 
 /// A build reads every format up to its own, and leaves its own in the label. Each upgrade raises it, so that
 /// no earlier build starts on a log whose seat has pledged to more than that build has. Raise the first number
 /// when earlier builds can no longer read the files.
 const FORMAT: u32 = 2 + Upgrade::NEWEST.0 as u32;
+/// The first whose builds all note the disks above their folders.
+const FORMAT_WITH_NOTES: u32 = 3;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,7 +53,11 @@ impl Label {
 
     /// Refuses a folder that is labelled otherwise, or may be.
     pub fn check(&self, folder: &Path) -> anyhow::Result<()> {
-        let shown = folder.display();
+        self.check_as(folder, folder)
+    }
+
+    fn check_as(&self, name: &Path, folder: &Path) -> anyhow::Result<()> {
+        let shown = name.display();
         let found = Self::of(folder).with_context(|| {
             format!(
                 "cannot read {shown}/{LABEL_FILE}; make it readable, or remove it if this is the \
@@ -107,60 +118,69 @@ fn checksum(text: &str) -> Hash {
     Domain::named("hollowmere/folder-label").hash(text.as_bytes())
 }
 
-/// The lock lasts until this is dropped or the process ends, however it ends.
+/// The lock lasts until this is dropped or the process ends, however it ends. All its files are reached
+/// through the folder that was locked, and not by that folder's name.
 pub struct DataFolder {
-    path: PathBuf,
-    lock: File,
+    /// As the settings have it.
+    name: PathBuf,
+    held: Arc<HeldFolder>,
+    /// Those that were above it when it was opened.
+    disks: way::Points,
+    _lock: File,
 }
 
 impl DataFolder {
-    pub fn lock(path: &Path) -> anyhow::Result<Self> {
-        let folder = Self { path: path.to_owned(), lock: lock(path)? };
-        fs::create_dir_all(folder.files()).with_context(|| unusable(path))?;
-        Ok(folder)
+    pub fn lock(name: &Path) -> anyhow::Result<Self> {
+        let held = fs::create_dir_all(name).and_then(|()| HeldFolder::open(name));
+        Self::lock_held(name, (held.with_context(|| unusable(name))?, way::Points::new()))
     }
 
-    /// Refuses to begin a folder beneath a bare mount point. One that a node has used there is for the witness to judge.
-    pub fn lock_on(mounts: &Mounts, path: &Path) -> anyhow::Result<Self> {
-        if !path.join(LABEL_FILE).exists() {
-            mounts.check(path)?;
-        }
-        Self::lock(path)
+    /// Refuses a folder beneath a bare mount point, and makes none there.
+    pub fn lock_on(mounts: &Mounts, name: &Path) -> anyhow::Result<Self> {
+        Self::lock_held(name, mounts.way_to(name)?.make().with_context(|| unusable(name))?)
+    }
+
+    fn lock_held(name: &Path, (held, disks): (HeldFolder, way::Points)) -> anyhow::Result<Self> {
+        let _lock = lock_as(name, File::open(held.path()))?;
+        fs::create_dir_all(files_in(held.path())).with_context(|| unusable(name))?;
+        Ok(Self { name: name.into(), held: Arc::new(held), disks, _lock })
+    }
+
+    /// From now on [`Self::path`] stays good until the process ends, for threads that outlive `self`, and
+    /// messages show the folder's name in its place.
+    pub fn hold_for_good(self) -> Self {
+        names::keep(self.held.clone(), &self.name);
+        self
+    }
+
+    /// Good only in this process, and while `self` lives.
+    pub fn path(&self) -> &Path {
+        self.held.path()
     }
 
     pub fn files(&self) -> PathBuf {
-        files_in(&self.path)
+        files_in(self.path())
     }
 
     pub fn label(&self) -> Option<Label> {
-        Label::of(&self.path).ok()?
-    }
-
-    /// Whether this log was last used by a build that noted no mounts, and shows that the archive had files then.
-    /// The archive gets a witness's tag before the log does, and each history file as soon as that has ended.
-    pub fn had_an_archive_on_unnoted_disks(&self) -> bool {
-        let files = |folder| files_under(&self.files().join(folder));
-        let number = |file: PathBuf| u64::from_str_radix(file.file_name()?.to_str()?, 16).ok();
-        // File 1 is made ahead, while file 0 is written.
-        let has_ended_a_file = || files("history").into_iter().filter_map(number).any(|it| it > 1);
-        !self.path.join(place::NOTE).exists() && (!files("tag").is_empty() || has_ended_a_file())
+        Label::of(self.path()).ok()?
     }
 
     /// Labels the folder. A label that it has only gets this build's format, and one that cannot be read now stays.
     pub fn claim(&self, label: &Label) {
         // A full disk must not stop the start: the witness waits for room by itself.
         let write = |found: Option<Label>| match found {
-            None => label.write(&self.path),
-            Some(old) if old.format < FORMAT => Label { format: FORMAT, ..old }.write(&self.path),
+            None => label.write(self.path()),
+            Some(old) if old.format < FORMAT => Label { format: FORMAT, ..old }.write(self.path()),
             Some(_) => Ok(()),
         };
-        if let Err(error) = Label::of(&self.path).and_then(write) {
-            tracing::warn!(folder = %self.path.display(), %error, "cannot read or write the label");
+        if let Err(error) = Label::of(self.path()).and_then(write) {
+            tracing::warn!(folder = %self.name.display(), %error, "cannot read or write the label");
         }
     }
 
     pub fn check(&self, wanted: &Label) -> anyhow::Result<()> {
-        wanted.check(&self.path)
+        wanted.check_as(&self.name, self.path())
     }
 }
 
@@ -171,7 +191,10 @@ pub fn witness_of(log_folder: &Path) -> Option<PublicKey> {
 
 /// Makes the folder if need be.
 pub fn lock(path: &Path) -> anyhow::Result<File> {
-    let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
+    lock_as(path, fs::create_dir_all(path).and_then(|()| File::open(path)))
+}
+
+fn lock_as(path: &Path, folder: io::Result<File>) -> anyhow::Result<File> {
     let folder = folder.with_context(|| unusable(path))?;
     match folder.try_lock() {
         Ok(()) => Ok(folder),

@@ -10,6 +10,9 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::Path,
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
 use super::{
@@ -19,19 +22,21 @@ use super::{
 
 /// Of an archive's folders, which grow by 14 a day. Far fewer are written at a time.
 const CHAPTERS_MAX: usize = 64;
+/// The log's own file system has just answered, so one that takes this long is another.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// For the log, and for the state, the archive, the key and the settings where they share its file system.
-pub fn sync(config: &Config) -> io::Result<()> {
-    let log = File::open(&config.log_folder)?;
+pub fn sync(config: &Config, log_folder: &Path, state_folder: &Path) -> io::Result<()> {
+    let log = File::open(log_folder)?;
     let device = log.metadata()?.dev();
     let is_beside = |path: &Path| fs::metadata(path).is_ok_and(|it| it.dev() == device);
     let own = || {
-        sync_data_folder(&config.log_folder)?;
-        if is_beside(&config.state_folder) {
-            sync_data_folder(&config.state_folder)?;
+        sync_data_folder(log_folder)?;
+        if is_beside(state_folder) {
+            sync_data_folder(state_folder)?;
         }
-        if is_beside(config.archive.as_ref()) {
-            sync_archive(config.archive.as_ref())?;
+        if let Some(archive) = config.archive_folder().filter(|it| is_on_device(it, device)) {
+            sync_archive(archive)?;
         }
         // Nobody else has synced these, and no start could do without them after a power cut.
         let settings = config.home.join(config::FILE_NAME);
@@ -44,6 +49,13 @@ pub fn sync(config: &Config) -> io::Result<()> {
         Ok(())
     };
     own().or_else(|error| sync_file_system(&log, &error))
+}
+
+/// For a path that may lead to a mount that hangs.
+fn is_on_device(path: &Path, device: u64) -> bool {
+    let (path, (answer, answered)) = (path.to_owned(), mpsc::channel());
+    let look = move || answer.send(fs::metadata(path).is_ok_and(|it| it.dev() == device));
+    thread::Builder::new().spawn(look).is_ok() && answered.recv_timeout(PATIENCE) == Ok(true)
 }
 
 /// Called by the runtime as it starts, with the folder of its storage. Only on these processors does

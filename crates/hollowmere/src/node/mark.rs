@@ -116,7 +116,7 @@ impl SealedMark {
         if let Err(error) = self.seal.remove() {
             // Another mark would go on vouching for a log that lacks what is about to be signed.
             tracing::error!(%error, "cannot remove {path}; let this user write to the key's folder");
-            std::process::exit(1);
+            crate::process::exit(1);
         }
         match (self.seal.create(), &self.file) {
             (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal.text,
@@ -237,7 +237,7 @@ impl MarkFile {
             // A mark that stayed behind would make a backup of this moment pass for the newest log.
             Err(removal) => {
                 tracing::error!(%error, %removal, "the mark can be neither written nor removed");
-                std::process::exit(1);
+                crate::process::exit(1);
             }
         }
     }

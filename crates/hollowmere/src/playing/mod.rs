@@ -163,10 +163,10 @@ impl Args {
     pub fn print(&self, value: &Value, sentence: impl FnOnce() -> String) {
         match self.write(value, sentence) {
             Ok(()) => {}
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => crate::process::exit(0),
             Err(error) => {
                 eprintln!("Cannot write the answer: {error}");
-                std::process::exit(1);
+                crate::process::exit(1);
             }
         }
     }

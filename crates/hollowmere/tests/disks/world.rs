@@ -158,6 +158,19 @@ impl World {
         process.wait().unwrap();
     }
 
+    /// Returns how it ended.
+    pub fn stop_with(
+        &mut self,
+        id: usize,
+        signal: rustix::process::Signal,
+    ) -> std::process::ExitStatus {
+        let mut process = self.nodes[id].process.take().unwrap();
+        // `wait` would close it, which stops a node too.
+        let _input = process.stdin.take();
+        rustix::process::kill_process(rustix::process::Pid::from_child(&process), signal).unwrap();
+        process.wait().unwrap()
+    }
+
     /// For a node that may have refused to start.
     pub fn kill_unless_ended(&mut self, id: usize) {
         let mut process = self.nodes[id].process.take().unwrap();

@@ -41,7 +41,7 @@ pub fn prepare_process() {
     if let Ok(parent) = env::var(PARENT) {
         let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
         if parent != std::os::unix::process::parent_id().to_string() {
-            std::process::exit(1);
+            hollowmere::exit(1);
         }
     }
 }

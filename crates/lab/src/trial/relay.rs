@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let obedient = relay.clone();
     thread::spawn(move || {
         while obey(&obedient).is_ok() {}
-        std::process::exit(2);
+        hollowmere::exit(2);
     });
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Without a keeper there is no trial, so then it exits.
 fn obey(relay: &Arc<CheatingRelay>) -> Result<()> {
-    let Some(line) = io::stdin().lines().next() else { std::process::exit(0) };
+    let Some(line) = io::stdin().lines().next() else { hollowmere::exit(0) };
     relay.impose(serde_json::from_str(&line?)?);
     Ok(())
 }

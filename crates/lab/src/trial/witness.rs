@@ -231,7 +231,7 @@ fn seats(node: &Node) -> Result<impl Fn(SocketAddr) -> Option<usize> + use<>> {
 /// A witness that cannot be audited or harmed must not go on as if it could.
 fn give_up(error: &anyhow::Error) {
     tracing::error!("the trial has lost its hold on this witness: {error:#}");
-    std::process::exit(2);
+    hollowmere::exit(2);
 }
 
 /// Tells the keeper what `hollowmere status` would tell an operator: that the key may be erased.
@@ -267,7 +267,7 @@ async fn record_rounds(mut ended: watch::Receiver<RoundTime>, mut file: File) ->
 
 /// Obeys the keeper's next notice. Without a keeper there is no trial, so then it exits.
 fn obey(faults: &Faults, unsynced: &Path) -> Result<()> {
-    let Some(line) = io::stdin().lines().next() else { std::process::exit(0) };
+    let Some(line) = io::stdin().lines().next() else { hollowmere::exit(0) };
     match serde_json::from_str(&line?)? {
         Notice::Conditions(conditions) => faults.set(conditions),
         Notice::PowerLoss => {

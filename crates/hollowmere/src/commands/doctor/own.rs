@@ -73,6 +73,12 @@ pub(super) fn check_keys_disk(config: &Config) -> Option<Finding> {
     })
 }
 
+pub(super) fn check_note_of_mounts(config: &Config) -> Option<Finding> {
+    let text = "no folder off the log's disk takes a note of it, so a start without that disk would begin a \
+                second log; let this user write to the key's folder or to that of the settings";
+    (!Mounts::of(config).would_miss_the_logs_disk()).then(|| Finding::Doubt(text.into()))
+}
+
 /// What the next start would refuse.
 fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
     bugs::refuse_to_start_after_one(&config.log_folder)?;
@@ -83,11 +89,9 @@ fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
     Label::state(founding.id()).check(&config.state_folder)?;
     foreign::find(&config.log_folder)?;
     for folder in [&config.log_folder, &config.state_folder] {
+        check_place(config, folder)?;
         let files = folder::files_in(folder);
-        match files.exists() {
-            true => check_writable(&files)?,
-            false => check_place(config, folder)?,
-        }
+        check_writable(if files.exists() { &files } else { folder })?;
     }
     Ok(())
 }
@@ -97,9 +101,8 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
     if let Err(error) = hollowmere_history::Archive::check_location(&config.archive) {
         return Finding::Bad(error.to_string());
     }
-    if !config.archive.contains("://")
-        && let Err(error) = check_place(config, config.archive.as_ref())
-    {
+    let check = |folder| check_place(config, folder).and_then(|()| check_writable(folder));
+    if let Some(Err(error)) = config.archive_folder().map(check) {
         return Finding::Bad(format!("{error:#}"));
     }
     let url = local_url(config.listen_admin) + "/metrics";
@@ -120,15 +123,16 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
 }
 
 fn check_place(config: &Config, folder: &Path) -> anyhow::Result<()> {
-    Mounts::of(config).check(folder)?;
-    check_writable(folder)
+    let mounts = Mounts::of(config);
+    mounts.check(folder)?;
+    mounts.make(folder).with_context(|| cannot_write(folder)).map(drop)
 }
 
 /// Asks the kernel and writes nothing, since the times of a log's folders are evidence of a restore.
 fn check_writable(folder: &Path) -> anyhow::Result<()> {
-    fs::create_dir_all(folder)
-        .and_then(|()| Ok(rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?))
-        .with_context(|| {
-            format!("cannot write to {}; mend its disk or its owner", folder.display())
-        })
+    rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).with_context(|| cannot_write(folder))
+}
+
+fn cannot_write(folder: &Path) -> String {
+    format!("cannot write to {}; mend its disk or its owner", folder.display())
 }

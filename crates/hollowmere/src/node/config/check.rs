@@ -17,8 +17,8 @@ impl Config {
         ] {
             check_folder(key, folder, &self.home)?;
         }
-        if !self.archive.contains("://") {
-            check_folder("archive", self.archive.as_ref(), &self.home)?;
+        if let Some(folder) = self.archive_folder() {
+            check_folder("archive", folder, &self.home)?;
         }
         if let Some(Ok(page)) = self.page.as_ref().map(|folder| folder.canonicalize()) {
             let home = self.home.join(".");

@@ -1,38 +1,42 @@
-//! Whether a folder's path still leads to the same folder, and if not, whether its disk is away.
+//! Whether a folder's disk is away, and whether its path still leads to the same folder.
 //!
 //! A path leads to the disk beneath once its own is unmounted. A file that is absent there may still exist, and
 //! one that is written there is hidden when the disk returns. Nothing there shows that, so a node notes
-//! what is mounted above its folders, and creates nothing where one of those disks is away.
+//! what is mounted above its folders, and uses nothing where a folder's own disk is away. That is the
+//! innermost one that is noted. Those above it hold only its mount point, and may be new at each boot.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs, io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::UNIX_EPOCH,
 };
 
 use hollowmere_client::durable::{self, Readers};
+use hollowmere_history::HeldFolder;
 use hollowmere_witness::{CheckPlace, FindArchive};
-use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{Access, access};
 
-use super::{DataFolder, LABEL_FILE};
+use super::{
+    DataFolder, FORMAT_WITH_NOTES, LABEL_FILE, Label, files_in, files_under,
+    way::{Points, Way, above, disk_at, without_links},
+};
 use crate::node::config::{Config, FILE_NAME};
 
 /// Is in each error that [`Mounts::check`] returns.
 pub const NOT_MOUNTED: &str = "has lost its disk";
 
-pub(super) const NOTE: &str = ".last-run.mounts";
-
-/// What is mounted at each point, as [`disk_at`] says it. `None` where only a folder is known to have had files.
-type Points = BTreeMap<PathBuf, Option<u128>>;
+const NOTE: &str = ".last-run.mounts";
 
 /// The disks above a node's folders.
 #[derive(Clone)]
 pub struct Mounts {
-    /// Beside the key, and in the log folder, since the key's may be read-only.
-    notes: [PathBuf; 2],
+    /// The key's folder, or a follower's home. Its note counts before any other.
+    own: PathBuf,
+    /// Where the note also lies if `own` is read-only: the home and the state folder.
+    spares: Vec<PathBuf>,
+    log: PathBuf,
+    state: PathBuf,
     /// Those that only this process knows: each note lies on that disk itself, or cannot be written.
     unnoted: Points,
 }
@@ -41,38 +45,60 @@ impl Mounts {
     /// Those that earlier starts have noted.
     pub fn of(config: &Config) -> Self {
         let key = config.key.as_ref().map(|key| config.seal_beside(key));
-        let beside = key.unwrap_or_else(|| config.home.join(FILE_NAME));
-        let notes = [beside.with_file_name(NOTE), config.log_folder.join(NOTE)];
-        Self { notes, unnoted: Points::new() }
+        let own = key.unwrap_or_else(|| config.home.join(FILE_NAME)).with_file_name(".");
+        let (log, state) = (config.log_folder.clone(), config.state_folder.clone());
+        // Only then, since a state folder may have been copied from another machine, with that one's note.
+        let is_read_only = access(&own, Access::WRITE_OK).is_err();
+        let spares = [config.home.join("."), state.clone()].into_iter().filter(|_| is_read_only);
+        Self { own, spares: spares.collect(), log, state, unnoted: Points::new() }
     }
 
-    /// Adds those that are above this folder now.
-    pub fn add(&mut self, folder: &Path) {
-        let mounted = above(folder).into_iter().filter(|path| is_mount_point(path));
-        self.note(mounted.filter_map(|path| Some((path.clone(), Some(disk_at(&path)?)))).collect());
+    fn note_folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
+        [&self.own].into_iter().chain(&self.spares).chain([&self.log])
     }
 
-    /// For a folder that has had files, on disks that nobody has noted. While it is empty, one of them is away.
-    pub fn expect_files_in(&mut self, folder: &Path) {
+    /// Adds those that were above this folder when it was opened.
+    pub fn add_those_of(&mut self, folder: &DataFolder) {
+        self.add(&folder.name, folder.disks.clone());
+    }
+
+    /// Adds `disks`, and those that hold a link on the way to the folder.
+    pub fn add(&mut self, folder: &Path, disks: Points) {
+        let mounted = |point: PathBuf| disk_at(&point).map(|disk| (point, Some(disk)));
+        self.note(above(folder).into_iter().filter_map(mounted).chain(disks).collect());
+    }
+
+    /// For the first start after a build that noted no disks. A folder that must have had files then, and is
+    /// empty now, is taken for one whose disk is away.
+    pub fn expect_a_log_beside_an_old_state(&mut self) {
+        if Label::of(&self.state).is_ok_and(|it| it.is_some_and(|it| it.format < FORMAT_WITH_NOTES))
+            && !self.log.join(LABEL_FILE).exists()
+        {
+            self.expect_files_in(&self.log.clone());
+        }
+    }
+
+    /// Likewise. The archive gets a witness's tag before the log does, and each history file as soon as that has ended.
+    pub fn expect_the_archive_of_an_old_log(&mut self, log: &Path, archive: &Path) {
+        let files = |folder| files_under(&files_in(log).join(folder));
+        let number = |file: PathBuf| u64::from_str_radix(file.file_name()?.to_str()?, 16).ok();
+        // File 1 is made ahead, while file 0 is written.
+        let has_ended_a_file = || files("history").into_iter().filter_map(number).any(|it| it > 1);
+        if !log.join(NOTE).exists() && (!files("tag").is_empty() || has_ended_a_file()) {
+            self.expect_files_in(archive);
+        }
+    }
+
+    fn expect_files_in(&mut self, folder: &Path) {
         if !has_files(folder) {
-            self.note([(folder.to_owned(), None)].into());
+            self.note([(Way::to(folder).end, None)].into());
         }
     }
 
     fn note(&mut self, mut points: Points) {
-        let is_log_there = self.notes[1].with_file_name(LABEL_FILE).exists();
-        for note in self.notes.iter().take(1 + usize::from(is_log_there)) {
-            let (before, beneath) = (read(note).unwrap_or_default(), above(note));
-            let mut noted = points.clone();
-            noted.retain(|path, _| !beneath.contains(path));
-            let still_holds =
-                |(path, disk): &(PathBuf, Option<_>)| disk.is_some() || !has_files(path);
-            noted.extend(before.clone().into_iter().filter(still_holds));
-            // A log without a note is taken for that of an earlier build.
-            if (noted != before || *note == self.notes[1] && !note.exists())
-                && let Err(error) = write(note, &noted)
-            {
-                tracing::warn!(%error, note = %note.display(), "cannot note the disks here");
+        for folder in self.note_folders() {
+            if let Err(error) = self.note_in(folder, points.clone()) {
+                tracing::warn!(%error, folder = %folder.display(), "cannot note the disks here");
             }
         }
         let noted = self.noted().unwrap_or_default();
@@ -80,76 +106,147 @@ impl Mounts {
         self.unnoted.extend(points);
     }
 
+    /// A disk that is noted already stays until it is given up.
+    fn note_in(&self, folder: &Path, mut points: Points) -> io::Result<()> {
+        let is_data = folder == self.log || folder == self.state;
+        let is_there = |it: &HeldFolder| !is_data || it.path().join(LABEL_FILE).exists();
+        let Some(held) = HeldFolder::open(folder).ok().filter(is_there) else { return Ok(()) };
+        let (before, beneath) = (read(held.path()).unwrap_or_default(), above(folder));
+        points.retain(|path, _| !beneath.contains(path));
+        let still_holds = |(path, disk): &(PathBuf, Option<_>)| disk.is_some() || !has_files(path);
+        points.extend(before.clone().into_iter().filter(still_holds));
+        // A log without a note is taken for that of an earlier build.
+        if points != before || folder == self.log && !held.path().join(NOTE).exists() {
+            write(held.path(), &points)?;
+        }
+        Ok(())
+    }
+
     fn noted(&self) -> io::Result<Points> {
-        let [of_key, of_log] = &self.notes;
-        // A log folder that cannot be read has its own errors.
-        Ok(read(of_log).unwrap_or_default().into_iter().chain(read(of_key)?).collect())
+        // A data folder that cannot be read has its own errors.
+        let others = self.note_folders().rev().flat_map(|it| read(it).unwrap_or_default());
+        Ok(others.chain(read(&self.own)?).collect())
+    }
+
+    /// Whether a start without the log's disk would find a note of it, or needs none.
+    pub fn would_miss_the_logs_disk(&self) -> bool {
+        let has_note = |folder: &&PathBuf| access(*folder, Access::WRITE_OK).is_ok();
+        let mut unseen = above(&self.log);
+        for folder in self.note_folders().filter(has_note) {
+            let beneath = above(folder);
+            unseen.retain(|point| beneath.contains(point));
+        }
+        // Without those, no start has its settings and its key.
+        let needed = above(&self.own);
+        !unseen.iter().any(|point| !needed.contains(point) && disk_at(point).is_some())
     }
 
     /// Fails if the folder lies beneath a mount point that has lost its disk, or if that cannot be known.
     pub fn check(&self, folder: &Path) -> io::Result<()> {
-        self.check_noted(folder).and_then(|()| refuse_a_dead_link(folder))
+        self.way_to(folder).map(drop)
     }
 
-    fn check_noted(&self, folder: &Path) -> io::Result<()> {
-        // A log or a state that was copied to another disk is for the witness to judge.
-        let (noted, is_labelled) = (self.noted()?, folder.join(LABEL_FILE).exists());
-        let is_away = |path: &PathBuf| {
-            let disk = noted.get(path).or(self.unnoted.get(path));
-            disk.is_some_and(|&disk| !(is_there(path, disk) || is_labelled && is_mount_point(path)))
+    /// Like [`Self::check`], and then makes the folder on the very disk that was checked.
+    pub fn make(&self, folder: &Path) -> io::Result<HeldFolder> {
+        Ok(self.way_to(folder)?.make()?.0)
+    }
+
+    pub(super) fn way_to(&self, folder: &Path) -> io::Result<Way> {
+        let way = Way::to(folder);
+        self.check_way(folder, &way).and_then(|()| refuse_a_dead_link(folder))?;
+        Ok(way)
+    }
+
+    fn check_way(&self, folder: &Path, way: &Way) -> io::Result<()> {
+        let is_labelled =
+            way.at(&way.end).is_some_and(|it| it.held.path().join(LABEL_FILE).exists());
+        let noted = self.noted().or_else(|it| is_labelled.then(Points::new).ok_or(it))?;
+        let expected = |point: &Path| noted.get(point).or(self.unnoted.get(point)).copied();
+        let Some((point, disk)) = way.end.ancestors().find_map(|it| Some((it, expected(it)?)))
+        else {
+            return Ok(());
         };
-        let Some(bare) = above(folder).into_iter().find(is_away) else { return Ok(()) };
-        let way_out = match noted.contains_key(&bare) {
+        let step = way.at(point);
+        if step.is_some_and(|it| {
+            disk.map_or_else(|| has_files(it.held.path()), |disk| disk == it.disk)
+        }) {
+            return Ok(());
+        }
+        let mounted = step.filter(|it| it.is_mount_point);
+        // A bare mount point that is bound onto itself is no new file system.
+        let is_on_a_new_disk = mounted
+            .map(|it| way.top_above(it))
+            .is_some_and(|top| expected(&top.path).flatten().is_some_and(|disk| disk != top.disk));
+        // A log that was copied there is for the witness to judge, and a state can be fetched again.
+        if is_on_a_new_disk && (is_labelled || folder == self.state) {
+            return Ok(());
+        }
+        let way_out = match noted.contains_key(point) {
             true => "run `hollowmere reopen give-up-folders`",
             false => "restart this node",
         };
-        let if_right =
-            if is_mount_point(&bare) { "if another has rightly taken its place, or " } else { "" };
+        let if_right = mounted.map_or("", |_| "if another has rightly taken its place, or ");
         Err(io::Error::other(format!(
             "the folder {} {NOT_MOUNTED}; mount that again at {}, or {if_right}if it is lost for good, {way_out}",
             folder.display(),
-            bare.display()
+            point.display()
         )))
     }
 
-    /// Forgets the disks above the node's folders that are away, and returns where they were.
-    pub fn give_up(config: &Config) -> io::Result<BTreeSet<PathBuf>> {
+    /// Gives up the disks above the node's folders that are away, and notes any that has taken the place of one.
+    /// Returns where they were, and whether another is there.
+    pub fn give_up(config: &Config) -> io::Result<BTreeMap<PathBuf, bool>> {
         let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
-        let points = BTreeSet::from_iter(folders.into_iter().flat_map(above));
-        Self::forget(config, |path, disk| points.contains(path) && !is_there(path, disk))
+        let points = Vec::from_iter(folders.into_iter().flat_map(above));
+        let mut given_up = BTreeMap::new();
+        Self::rewrite(config, |point, disk| {
+            let found = fs::metadata(point).ok().map(|it| HeldFolder::lasting_identity(&it));
+            let is_there = disk.map_or_else(|| has_files(point), |_| found == disk);
+            if is_there || !points.iter().any(|it| it == point) {
+                return Some(disk);
+            }
+            let new = disk_at(point);
+            given_up.insert(point.to_owned(), new.is_some());
+            new.map(Some)
+        })?;
+        Ok(given_up)
     }
 
     /// For a node that moves to another machine.
     pub fn forget_all(config: &Config) -> io::Result<()> {
-        Self::forget(config, |_, _| true).map(drop)
+        Self::rewrite(config, |_, _| None)
     }
 
-    fn forget(
+    /// Replaces or removes each entry of each note.
+    fn rewrite(
         config: &Config,
-        is_gone: impl Fn(&Path, Option<u128>) -> bool,
-    ) -> io::Result<BTreeSet<PathBuf>> {
-        let mut all_gone = BTreeSet::new();
-        // The service may be handed the key that a command reads from a file.
-        for note in Self::of(config).notes.iter().chain([&config.home.join(NOTE)]) {
-            let (gone, kept): (Points, Points) =
-                read(note)?.into_iter().partition(|(path, disk)| is_gone(path, *disk));
-            if !gone.is_empty() {
-                write(note, &kept)?;
-                all_gone.extend(gone.into_keys());
+        mut change: impl FnMut(&Path, Option<u128>) -> Option<Option<u128>>,
+    ) -> io::Result<()> {
+        // The service may be handed the key that a command reads from a file, or may write to less.
+        let Self { own, log, state, .. } = Self::of(config);
+        for folder in [&own, &log, &config.home, &state] {
+            let before = read(folder)?;
+            let changed =
+                |(point, &disk): (&PathBuf, _)| Some((point.clone(), change(point, disk)?));
+            let points = Points::from_iter(before.iter().filter_map(changed));
+            if points != before {
+                write(folder, &points)?;
             }
         }
-        Ok(all_gone)
+        Ok(())
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
     pub fn watch(&self, folders: [&DataFolder; 2]) -> io::Result<CheckPlace> {
-        let [log, state] =
-            folders.map(|it| io::Result::Ok((it.path.clone(), identity(&it.lock.metadata()?))));
+        let identity = |it: &DataFolder| it.held.metadata().map(|it| HeldFolder::identity(&it));
+        let [log, state] = folders.map(|it| identity(it).map(|held| (it.name.clone(), held)));
         let (mounts, folders) = (self.clone(), [log?, state?]);
         Ok(Arc::new(move || {
-            for (path, locked) in &folders {
+            for (path, held) in &folders {
                 let what = match fs::metadata(path) {
-                    Ok(about) if identity(&about) != *locked => "has been replaced".into(),
+                    Ok(about) if HeldFolder::identity(&about) != *held => {
+                        "has been replaced".into()
+                    }
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {
                         format!("is gone: {error}")
                     }
@@ -162,23 +259,25 @@ impl Mounts {
         }))
     }
 
-    /// `path` is `setting` without its links. An archive that was deleted from a disk that is still there is made anew.
-    pub fn watch_archive(&self, setting: PathBuf, path: PathBuf) -> FindArchive {
-        let last = Mutex::new((self.clone(), None));
-        let find = |path: &Path| fs::metadata(path).map(|it| identity(&it) ^ birth(&it));
+    /// An archive that was deleted from a disk that is still there is made anew.
+    pub fn watch_archive(&self, path: PathBuf) -> FindArchive {
+        let last = Mutex::new((self.clone(), None::<(u128, PathBuf)>));
         Arc::new(move || {
-            let (found, (mounts, last)) =
-                (find(&path).ok(), &mut *last.lock().expect("no call panics"));
-            if found.is_none() || found != *last {
-                mounts.check(&path)?;
-                if last.is_none() {
-                    // Its disk may never have been noted.
-                    refuse_a_dead_link(&setting)?;
-                }
-                mounts.add(&path);
-                *last = Some(fs::create_dir_all(&path).and_then(|()| find(&path))?);
+            let found = fs::metadata(&path).ok().map(|it| HeldFolder::identity(&it));
+            let (mounts, last) = &mut *last.lock().expect("no call panics");
+            if let Some(same) = found.filter(|&it| last.as_ref().is_some_and(|last| last.0 == it)) {
+                return Ok(same);
             }
-            Ok(last.expect("it was just found"))
+            let way = Way::to(&path);
+            let end = way.end.clone();
+            mounts.check_way(&path, &way)?;
+            if last.as_ref().is_none_or(|last| last.1 != end) {
+                // Its disk may never have been noted.
+                refuse_a_dead_link(&path)?;
+            }
+            let (held, disks) = way.make()?;
+            mounts.add(&path, disks);
+            Ok(last.insert((HeldFolder::identity(&held.metadata()?), end)).0)
         })
     }
 }
@@ -197,22 +296,9 @@ fn refuse_a_dead_link(folder: &Path) -> io::Result<()> {
     )))
 }
 
-/// Like `canonicalize`, also for a path that leads to nothing.
-pub fn without_links(path: &Path) -> io::Result<PathBuf> {
-    let path = PathBuf::from_iter(std::path::absolute(path)?.components());
-    match (path.canonicalize(), path.parent().zip(path.file_name())) {
-        (Err(error), Some((parent, name))) if error.kind() == io::ErrorKind::NotFound => {
-            match path.read_link() {
-                Ok(target) => without_links(&parent.join(target)),
-                Err(_) => Ok(without_links(parent)?.join(name)),
-            }
-        }
-        (real, _) => real,
-    }
-}
-
-fn read(note: &Path) -> io::Result<Points> {
-    let points = match fs::read(note) {
+fn read(folder: &Path) -> io::Result<Points> {
+    let note = folder.join(NOTE);
+    let points = match fs::read(&note) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Points::new()),
         bytes => bytes.and_then(|it| Ok(serde_json::from_slice(&it)?)),
     };
@@ -221,53 +307,12 @@ fn read(note: &Path) -> io::Result<Points> {
     })
 }
 
-fn write(note: &Path, points: &Points) -> io::Result<()> {
-    durable::replace(note, &serde_json::to_vec(points)?, Readers::All)
-}
-
-fn is_there(point: &Path, disk: Option<u128>) -> bool {
-    disk.map_or_else(|| has_files(point), |_| disk_at(point) == disk)
-}
-
-/// A container binds a bare mount point as readily as a disk, so a disk is known by its top folder.
-/// A device's number can change at a reboot.
-fn disk_at(point: &Path) -> Option<u128> {
-    fs::metadata(point).ok().map(|about| u128::from(about.ino()) << 64 ^ birth(&about))
-}
-
-/// A new folder often gets the inode of one that was just deleted.
-fn birth(about: &fs::Metadata) -> u128 {
-    let born = about.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    born.unwrap_or_default().as_nanos()
+fn write(folder: &Path, points: &Points) -> io::Result<()> {
+    durable::replace(&folder.join(NOTE), &serde_json::to_vec(points)?, Readers::All)
 }
 
 /// A node's files lie in subfolders. An operator may have left a marker in a bare mount point.
 fn has_files(folder: &Path) -> bool {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     entries(folder).any(|entry| entries(&entry.path()).next().is_some())
-}
-
-fn identity(about: &fs::Metadata) -> u128 {
-    u128::from(about.dev()) << 64 | u128::from(about.ino())
-}
-
-/// The path and the folders above it, along every link on the way, whether or not they are there.
-fn above(path: &Path) -> BTreeSet<PathBuf> {
-    let (mut all, mut real) = (BTreeSet::new(), PathBuf::new());
-    for part in std::path::absolute(path).unwrap_or_default().components() {
-        real.push(part);
-        real = without_links(&real).unwrap_or(real);
-        all.extend(real.ancestors().map(Path::to_owned));
-    }
-    all
-}
-
-/// Devices alone would miss a bind mount within one device, and only Linux 5.8 and later have the attribute.
-fn is_mount_point(path: &Path) -> bool {
-    let look = |path| statx(CWD, path, AtFlags::empty(), StatxFlags::empty()).ok();
-    let device = |about: Statx| (about.stx_dev_major, about.stx_dev_minor);
-    look(path).is_some_and(|about| {
-        about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
-            || path.parent().and_then(look).map(device) != Some(device(about))
-    })
 }

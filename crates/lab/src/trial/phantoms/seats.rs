@@ -48,7 +48,7 @@ impl Seat {
             let folder = self.folder.clone();
             let ended = runtime::Runner::new(config).start(|context| task(self, context));
             tracing::error!(?folder, ?ended, "a phantom has stopped");
-            std::process::exit(2);
+            hollowmere::exit(2);
         });
     }
 
