@@ -6,13 +6,16 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'hollowmere_checkpoint_running_seconds{instance="a",job="hollowmere"}', values: 0 12 0 12 0 30+60x10 }
+      - { series: 'hollowmere_log_write_running_seconds{instance="b",job="hollowmere"}', values: 0 2 0 2 0 0 20+60x9 }
     alert_rule_test:
       - { alertname: HollowmereDiskHung, eval_time: 5m }
       - alertname: HollowmereDiskHung
         eval_time: 7m
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: page }
-            exp_annotations: { summary: "A checkpoint has not ended in a minute." }
+            exp_annotations: { summary: "A write to the state or the log does not end." }
+          - exp_labels: { instance: b, job: hollowmere, severity: page }
+            exp_annotations: { summary: "A write to the state or the log does not end." }
 
   - interval: 1m
     input_series:

@@ -139,6 +139,11 @@ impl Archive {
         self.root.is_some()
     }
 
+    /// The number of the oldest call that has not ended. An archive that hangs gives no error, but this stays the same.
+    pub fn oldest_call(&self) -> Option<u64> {
+        self.pool.oldest_call()
+    }
+
     pub(crate) fn is_bucket(&self) -> bool {
         self.is_bucket
     }

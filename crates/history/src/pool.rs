@@ -3,7 +3,8 @@
 
 use crate::HeldFolder;
 use futures::future;
-use std::{fmt, io, path::Path, pin::pin, sync::Arc};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, fmt, io, path::Path, pin::pin, sync::Arc};
 use tokio::runtime;
 
 /// Those of the reads, and one each for sealing, mending, finding copies, the scrub, surveys, proofs,
@@ -13,6 +14,7 @@ const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 9;
 #[derive(Clone, Default)]
 pub(crate) struct Pool {
     threads: Arc<Threads>,
+    calls: Arc<Mutex<Calls>>,
     /// `None` unless the archive is a folder.
     root: Option<Arc<Path>>,
     /// Comes before each call, which fails with it. Names the one folder that the call may use.
@@ -21,6 +23,22 @@ pub(crate) struct Pool {
 
 #[derive(Default)]
 struct Threads(Option<runtime::Runtime>);
+
+/// Numbered as they begin.
+#[derive(Default)]
+struct Calls {
+    count: u64,
+    unfinished: BTreeSet<u64>,
+}
+
+/// Is unfinished until it is dropped.
+struct Call(u64, Arc<Mutex<Calls>>);
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.1.lock().unfinished.remove(&self.0);
+    }
+}
 
 impl fmt::Debug for Pool {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -32,7 +50,18 @@ impl Pool {
     pub fn of_folder(root: Arc<Path>) -> io::Result<Self> {
         let mut pool = runtime::Builder::new_current_thread();
         let pool = pool.max_blocking_threads(THREADS_MAX).thread_name("archive").build()?;
-        Ok(Self { threads: Arc::new(Threads(Some(pool))), root: Some(root), guard: None })
+        Ok(Self { threads: Arc::new(Threads(Some(pool))), root: Some(root), ..Self::default() })
+    }
+
+    fn begin_call(&self) -> Call {
+        let Calls { count, unfinished } = &mut *self.calls.lock();
+        *count += 1;
+        unfinished.insert(*count);
+        Call(*count, self.calls.clone())
+    }
+
+    pub fn oldest_call(&self) -> Option<u64> {
+        self.calls.lock().unfinished.first().copied()
     }
 
     /// A folder's store blocks on the pool of whichever runtime it is polled in. Outside any, as in
@@ -54,7 +83,7 @@ impl Pool {
             };
             self.blocking(move || guard()).await.map_err(failure)?;
         }
-        let mut call = pin!(call);
+        let (mut call, _unfinished) = (pin!(call), self.begin_call());
         future::poll_fn(|waker| {
             let _entered = self.enter();
             call.as_mut().poll(waker)
@@ -86,6 +115,9 @@ impl Pool {
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        // It goes with the work, which outlasts a caller that gives up.
+        let unfinished = self.begin_call();
+        let work = move || (work(), unfinished).0;
         match self.threads.0.as_ref().filter(|_| runtime::Handle::try_current().is_ok()) {
             Some(pool) => pool.spawn_blocking(work).await?,
             None => work(),
@@ -97,6 +129,47 @@ impl Drop for Threads {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use std::{fs, sync::mpsc};
+
+    #[test]
+    fn a_call_keeps_to_the_approved_folder_whatever_takes_its_name() {
+        let home = tempfile::tempdir().unwrap();
+        let [root, aside] = ["archive", "aside"].map(|name| home.path().join(name));
+        fs::create_dir(&root).unwrap();
+        let approved = HeldFolder::identity(&fs::metadata(&root).unwrap());
+        let mut pool = Pool::of_folder(root.clone().into()).unwrap();
+        pool.guard = Some(Arc::new(move || Ok(approved)));
+        let (from, to) = (root.clone(), aside.clone());
+        let write = pool.in_folder(move |held| {
+            fs::rename(&from, to).and_then(|()| fs::create_dir(from))?;
+            fs::write(held.join("first"), "")
+        });
+        write.now_or_never().unwrap().unwrap();
+        assert!(aside.join("first").exists());
+        let late = pool.in_folder(|held| fs::write(held.join("second"), ""));
+        assert!(late.now_or_never().unwrap().is_err());
+        assert_eq!(fs::read_dir(root).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_call_that_hangs_is_unfinished_also_once_its_caller_has_gone() {
+        let runtime = runtime::Builder::new_current_thread().build().unwrap();
+        let (pool, _entered) = (Pool::of_folder(Path::new("/").into()).unwrap(), runtime.enter());
+        let (end, ended) = mpsc::channel::<()>();
+        assert!(pool.blocking(move || Ok(ended.recv())).now_or_never().is_none());
+        runtime.block_on(pool.blocking(|| Ok(()))).unwrap();
+        assert_eq!(pool.oldest_call(), Some(1));
+        drop(end);
+        while pool.oldest_call().is_some() {
+            std::thread::yield_now();
         }
     }
 }

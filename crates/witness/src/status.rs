@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const CLOCK_ERROR_MS_MAX: u64 = 250;
 /// A checkpoint takes a few seconds on a disk that works. `deploy/alerts.yml` has the same figure.
 const CHECKPOINT_S_MAX: u64 = 60;
+/// Likewise for a write to the log, which takes milliseconds.
+const LOG_WRITE_S_MAX: u64 = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -51,6 +53,9 @@ pub struct Status {
     /// For how long the checkpoint in progress had been running when the newest tick was saved.
     #[serde(default)]
     pub checkpoint_s: u64,
+    /// For how long a write to the log's disk has been running. The program fills this in.
+    #[serde(default)]
+    pub log_write_s: u64,
     pub divergences: u32,
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
@@ -76,8 +81,19 @@ pub struct Names {
 }
 
 impl Status {
-    /// A sentence for the operator, if the state's disk hangs. Signing does not wait for that disk.
+    /// A sentence for the operator, if the disk of the log or the state hangs.
     pub fn disk_error(&self) -> Option<String> {
+        self.log_error().or_else(|| self.state_error())
+    }
+
+    pub fn log_error(&self) -> Option<String> {
+        let seconds = self.log_write_s;
+        (seconds > LOG_WRITE_S_MAX)
+            .then(|| format!("a write has not ended in {seconds} s: the log's disk hangs"))
+    }
+
+    /// Signing does not wait for that disk.
+    fn state_error(&self) -> Option<String> {
         let seconds = self.checkpoint_s;
         (seconds > CHECKPOINT_S_MAX).then(|| {
             format!(
@@ -88,7 +104,7 @@ impl Status {
 
     pub(crate) fn set_checkpoint_s(&mut self, seconds: u64) {
         let was_hung = std::mem::replace(&mut self.checkpoint_s, seconds) > CHECKPOINT_S_MAX;
-        match self.disk_error() {
+        match self.state_error() {
             Some(error) if !was_hung => tracing::error!("{error}"),
             None if was_hung => tracing::info!("the slow checkpoint has ended"),
             _ => {}

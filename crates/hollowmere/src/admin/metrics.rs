@@ -2,7 +2,7 @@
 //! other crate knows of Prometheus, and no metric can fall out of step with what it shows.
 
 use serde::Serialize;
-use std::{collections::BTreeMap, fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeMap, fmt::Debug, sync::atomic::Ordering::Relaxed};
 
 use hollowmere_gateway::{Counters, Gateway};
 use hollowmere_witness::{PhaseLabel, Stages};
@@ -266,6 +266,8 @@ impl Admin {
         );
         let help = "For how long the checkpoint in progress has been running";
         scrape.gauge("checkpoint_running_seconds", help, status.checkpoint_s);
+        let help = "For how long a write to the log's disk has been running";
+        scrape.gauge("log_write_running_seconds", help, status.log_write_s);
         scrape.counter(
             "divergences",
             "Results that were not the quorum's",
@@ -326,14 +328,11 @@ impl Admin {
 
     fn add_machine(&self, scrape: &mut Scrape) {
         let config = &self.config;
-        let folders = [
-            ("log", &*config.log_folder),
-            ("state", &*config.state_folder),
-            ("archive", Path::new(&config.archive)),
-        ];
+        let folders = [("log", &*config.log_folder), ("state", &*config.state_folder)];
         let free = folders
             .into_iter()
-            .filter_map(|(name, path)| Some((name, crate::node::folder::free_bytes(path).ok()?)));
+            .filter_map(|(name, path)| Some((name, crate::node::folder::free_bytes(path).ok()?)))
+            .chain(self.ties.health.archive_free_bytes().map(|bytes| ("archive", bytes)));
         scrape.gauges("disk_free_bytes", "Room on a folder's disk", "folder", free);
         let help = "Lines that the log's reader was too slow for";
         scrape.counter("log_lines_dropped", help, crate::logging::dropped_lines());
@@ -359,8 +358,8 @@ impl Admin {
         );
         scrape.gauge(
             "history_archive_failing",
-            "Whether the archive's last use failed",
-            history.archive_error.is_some().into(),
+            "Whether the archive fails, hangs or has lost its disk",
+            self.archive_error().is_some().into(),
         );
         // A retired witness looks for no holes.
         if self.status().phase != PhaseLabel::Retired {

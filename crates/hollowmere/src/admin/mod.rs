@@ -36,7 +36,10 @@ use hollowmere_sandbox::Library;
 use hollowmere_witness::{Handle, PhaseLabel, Recent, Stages, Status, reopening::Step};
 use serde_json::{Value, json};
 
-use crate::{node::config::Config, remote::Remotes};
+use crate::{
+    node::{config::Config, health::Health},
+    remote::Remotes,
+};
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub(crate) use metrics::{OPENMETRICS, Scrape};
@@ -61,8 +64,9 @@ pub static BUILD: LazyLock<String> = LazyLock::new(|| {
     format!("{} {program}", env!("CARGO_PKG_VERSION"))
 });
 
-/// A node's ties to others.
+/// A node's ties to its disks and to others.
 pub struct Ties {
+    pub health: Arc<Health>,
     /// `None` for a follower.
     pub network: Option<Arc<Network>>,
     pub tap: Arc<Tap>,
@@ -182,6 +186,12 @@ impl Admin {
         }
     }
 
+    /// The one source of `status`, the metrics, notices and `doctor`.
+    fn archive_error(&self) -> Option<String> {
+        let of_last_use = || self.handle.history_status()?.archive_error;
+        self.ties.health.archive_error().or_else(of_last_use)
+    }
+
     /// The node's last word may date from before a pause, so its lease is judged here.
     fn status(&self) -> Status {
         self.status_if(self.handle.has_lease())
@@ -198,6 +208,13 @@ impl Admin {
         }
         if is_ready(&status.phase) && !is_current {
             status.phase = PhaseLabel::CatchingUp;
+        }
+        status.log_write_s = self.ties.health.log_write_s();
+        // A node that cannot save falls behind, and waiting will not bring it back.
+        if status.log_error().is_some()
+            && matches!(status.phase, PhaseLabel::CatchingUp | PhaseLabel::Downloading)
+        {
+            status.phase = PhaseLabel::Stalled;
         }
         if self.serves_a_leaver.load(Relaxed) && is_healthy(&status.phase) {
             status.phase = PhaseLabel::Retired;

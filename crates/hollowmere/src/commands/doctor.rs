@@ -34,6 +34,8 @@ const CLOCK_OFFSET_MS_MAX: i64 = 50;
 /// Five syncs lie on a tick's path, and the tick has 200 ms to spare.
 const SYNC_MS_MAX: u128 = 20;
 const LOG_ROOM_MB: u64 = 2000;
+/// For all that one check does with a disk.
+const DISK_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq)]
 enum Finding {
@@ -58,14 +60,21 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
         None => check_sources(&config, &founding).await?,
     };
     let offsets = join_all(urls.iter().map(|url| clock_offset_ms(url, &founding))).await;
+    let state_mb = founding.world.state_mb.into();
+    let (node, sync, room, archive) = tokio::join!(
+        own::check_node(&config, &founding),
+        patiently(&config, sync_times_ms),
+        patiently(&config, move |config| check_room(config, state_mb)),
+        own::check_archive(&config),
+    );
     let mut findings = vec![
-        ("node", own::check_node(&config, &founding).await),
+        ("node", node),
         ("peers", peers),
         ("urls", check_urls(&config, &founding).await),
         ("clock", judge_clock(offsets.into_iter().flatten().collect())),
-        ("sync", sync_times_ms(&config).map_or_else(unwritable, judge_sync)),
-        ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
-        ("archive", own::check_archive(&config).await),
+        ("sync", sync.map_or_else(unwritable, judge_sync)),
+        ("disk", room.unwrap_or_else(unwritable)),
+        ("archive", archive),
         ("open files", judge_open_files(node::raise_open_files_limit(), &config.limits)),
     ];
     findings.extend(own::check_keys_disk(&config).map(|finding| ("key", finding)));
@@ -197,7 +206,18 @@ async fn clock_offset_ms(url: &str, founding: &Founding) -> Option<i64> {
     samples.into_iter().min().map(|(_, offset)| offset)
 }
 
-fn sync_times_ms(config: &Config) -> std::io::Result<Vec<u128>> {
+/// Does the work on a thread of its own, which is left behind if a disk hangs.
+async fn patiently<T: Send + 'static>(
+    config: &Config,
+    work: impl FnOnce(&Config) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (config, (answer, answered)) = (config.clone(), tokio::sync::oneshot::channel());
+    std::thread::Builder::new().spawn(move || drop(answer.send(work(&config))))?;
+    let late = || format!("its disk has not answered in {} s", DISK_PATIENCE.as_secs());
+    timeout(DISK_PATIENCE, answered).await.ok().with_context(late)??
+}
+
+fn sync_times_ms(config: &Config) -> anyhow::Result<Vec<u128>> {
     let folder = folder::Mounts::of(config).make(&config.log_folder)?;
     let mut file = tempfile::tempfile_in(folder.path())?;
     let sync = |_| {
@@ -205,20 +225,20 @@ fn sync_times_ms(config: &Config) -> std::io::Result<Vec<u128>> {
         file.write_all(&[0x5a; 32 << 10])?;
         file.sync_data().map(|()| started.elapsed().as_millis())
     };
-    (0..30).map(sync).collect()
+    Ok((0..30).map(sync).collect::<std::io::Result<_>>()?)
 }
 
-fn check_room(config: &Config, founding: &Founding) -> std::io::Result<Finding> {
+fn check_room(config: &Config, world_mb: u64) -> anyhow::Result<Finding> {
     folder::Mounts::of(config).make(&config.state_folder)?;
     let held = fs::read_dir(folder::files_in(&config.state_folder)).into_iter().flatten();
     let held: u64 = held.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
     let state_mb = (folder::free_bytes(&config.state_folder)? + held) / 1_000_000;
     let log_mb = folder::free_bytes(&config.log_folder)? / 1_000_000;
-    Ok(judge_room(state_mb, log_mb, founding.world.state_mb.into()))
+    Ok(judge_room(state_mb, log_mb, world_mb))
 }
 
-fn unwritable(error: std::io::Error) -> Finding {
-    Finding::Bad(format!("a data folder cannot be used: {error}"))
+fn unwritable(error: anyhow::Error) -> Finding {
+    Finding::Bad(format!("a data folder cannot be used: {error:#}"))
 }
 
 fn judge_peers(round_trips: &[(&str, Option<u128>)], needed: usize) -> Finding {

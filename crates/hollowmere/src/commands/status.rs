@@ -84,6 +84,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if meaning == ALL_IS_WELL && report.archive_error.is_some() {
         meaning = "its archive fails, so its log grows";
     }
+    if meaning == ALL_IS_WELL && status.disk_error().is_some() {
+        meaning = "a disk hangs";
+    }
     writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
     writeln!(out, "here     {own_name} is {phase}: {meaning}")?;
     if let Some(error) = status.disk_error() {

@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::Context;
 use hollowmere_client::durable;
 use hollowmere_protocol::{Hash, keys::PublicKey};
 use hollowmere_witness::KeyNote;
@@ -23,6 +24,16 @@ impl NoteFile {
 
     pub fn of_tick(key_file: &Path, world: Hash, key: PublicKey) -> Self {
         Self { path: Seal::beside(key_file, world, key).path.with_extension("tick") }
+    }
+
+    /// No witness starts without knowing how far its key has come.
+    pub fn of_readable_tick(key_file: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
+        let note = Self::of_tick(key_file, world, key);
+        note.read().with_context(|| {
+            let path = note.path.display();
+            format!("cannot read {path}; make it readable, or delete it if it is damaged")
+        })?;
+        Ok(note)
     }
 
     pub fn remove(&self) -> io::Result<()> {

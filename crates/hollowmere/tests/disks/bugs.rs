@@ -103,6 +103,26 @@ fn a_note_that_cannot_be_read_stops_the_start_all_the_same() {
 }
 
 #[test]
+fn a_stop_that_comes_while_a_bug_is_noted_hides_neither_the_note_nor_the_status() {
+    if let Ok(folder) = std::env::var(ARGUMENTS) {
+        bugs::stop_at_the_first(folder.as_ref());
+        std::thread::spawn(|| panic!("{}", "a bug ".repeat(100_000)));
+        // The note is a pipe: this returns once the hook has opened it, and the hook then waits for a reader.
+        let mut note = fs::File::open(bugs::file_in(folder.as_ref())).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            std::io::copy(&mut note, &mut std::io::sink())
+        });
+        hollowmere::exit(0);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    assert!(Command::new("mkfifo").arg(bugs::file_in(folder.path())).status().unwrap().success());
+    let mut node = Command::new(std::env::current_exe().unwrap());
+    let ended = node.arg("a_stop_that_comes_while_a_bug").env(ARGUMENTS, folder.path()).output();
+    assert_eq!(ended.unwrap().status.code(), Some(bugs::EXIT_STATUS));
+}
+
+#[test]
 fn the_note_of_a_bug_is_synced_before_the_process_ends() {
     if let Ok(folder) = std::env::var(ARGUMENTS) {
         bugs::stop_at_the_first(folder.as_ref());

@@ -11,6 +11,7 @@ use std::{
 };
 
 use hollowmere::node::folder::{NOT_MOUNTED, files_under};
+use hollowmere_protocol::Domain;
 use tempfile::TempDir;
 
 use crate::{
@@ -46,7 +47,7 @@ impl Disk {
 }
 
 fn bind(from: &Path, to: &Path) -> Mount {
-    Mount::at(to, &["--bind", from.to_str().unwrap()]).unwrap()
+    Mount::at(to, &["--bind", "--make-private", from.to_str().unwrap()]).unwrap()
 }
 
 fn path(world: &World, folder: &str) -> PathBuf {
@@ -165,10 +166,12 @@ async fn no_witness_starts_on_an_old_copy_of_its_log_beneath_the_mount_point() {
 async fn the_state_folder_knows_the_logs_disk_if_the_keys_folder_is_read_only() {
     let mut world = World::found(CITIZENS, 600, 0);
     let Some(disk) = Disk::take(&world, "data/log") else { return };
+    fs::create_dir(path(&world, "data/archive")).unwrap();
     let log = tempfile::NamedTempFile::new().unwrap();
     std::os::unix::fs::symlink(log.path(), path(&world, "log")).unwrap();
     let (home, state) = (world.nodes[0].folder.clone(), Disk::take(&world, "data/state").unwrap());
-    let _read_only = Mount::at(&home, &["--bind", "-oro", home.to_str().unwrap()]);
+    let _read_only =
+        Mount::at(&home, &["--bind", "--make-private", "-oro", home.to_str().unwrap()]);
     let (mounted, _state) = (disk.mount(&world, "data/log"), state.mount(&world, "data/state"));
     world.start(0);
     until("a start", async || world.nodes[0].report().await).await;
@@ -179,6 +182,19 @@ async fn the_state_folder_knows_the_logs_disk_if_the_keys_folder_is_read_only() 
     let _bound = bind(bare.path(), &path(&world, "data/log"));
     is_refused(&mut world).await;
     assert_eq!(files_under(bare.path()), [] as [PathBuf; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_start_after_an_upgrade_begins_no_log_beside_the_state_of_an_earlier_run() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let id = world.founding.id();
+    let json = serde_json::json!({ "format": 2, "holds": "state", "world": id }).to_string();
+    let sum = Domain::named("hollowmere/folder-label").hash(json.as_bytes());
+    fs::write(path(&world, "data/state/label"), format!("{json}\n{sum}\n")).unwrap();
+    shell(&world, 0, "mv data/log disk && mkdir data/log");
+    is_refused(&mut world).await;
+    shell(&world, 0, "mv --no-target-directory disk data/log");
+    world.start_all().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

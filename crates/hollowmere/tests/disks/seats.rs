@@ -203,12 +203,22 @@ async fn a_leavers_log_reaches_its_archive_also_once_it_is_stopped_and_has_no_ke
     let segments = segments.filter(|it| it.parent().unwrap().ends_with("00000000"));
     segments.for_each(|file| fs::remove_file(file).unwrap());
     assert_eq!(is_archived(&world), None);
-    let mut holders = world.command(3).arg("holders").stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(holders.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let said = said.find(|line| line.contains("Waiting"));
-    let _ = (holders.kill(), holders.wait());
-    assert!(said.is_some_and(|it| it.contains("a copy of your archive")));
+    let ask_holders = || {
+        let mut holders = world.command(3).arg("holders").stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(holders.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let said = said.find(|line| line.contains("Waiting"));
+        let _ = (holders.kill(), holders.wait());
+        said
+    };
+    assert!(ask_holders().is_some_and(|it| it.contains("a copy of your archive")));
     assert!(is_archived(&world).is_some(), "the archive lacks the log's ticks");
+
+    // As if the archive had been on a disk of its own, which is away now.
+    let (home, archive) = (&world.nodes[3].folder, &world.nodes[3].archive);
+    fs::write(home.join(".last-run.mounts"), format!("{{{archive:?}: 1}}")).unwrap();
+    fs::remove_dir_all(archive).unwrap();
+    assert!(ask_holders().is_some_and(|it| it.contains("has lost its disk")));
+    assert!(!fs::exists(archive).unwrap(), "it wrote beneath the mount point");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

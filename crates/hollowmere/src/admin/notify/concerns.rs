@@ -65,7 +65,7 @@ impl Sight {
 
         let disk_error = match status.phase {
             _ if has_restarted => Some("this node started again after a disk's error".into()),
-            Stalled => Some(explain(&status.phase).1.into()),
+            Stalled => status.disk_error().or(Some(explain(&status.phase).1.into())),
             _ => status.disk_error(),
         };
         if let Some(error) = disk_error {

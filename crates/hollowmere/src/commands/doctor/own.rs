@@ -3,10 +3,10 @@
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::Context;
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, Hash};
 use hollowmere_witness::PhaseLabel;
 
-use super::Finding;
+use super::{Finding, patiently};
 use crate::{
     admin::{explain, stands_still},
     commands::{local_http, status},
@@ -15,11 +15,13 @@ use crate::{
         config::{Config, local_url},
         folder::{self, Label, Mounts, foreign},
         key_file,
+        key_note::NoteFile,
     },
 };
 
 pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding {
-    if let Err(error) = check_folders(config, founding) {
+    let world = founding.id();
+    if let Err(error) = patiently(config, move |config| check_start(config, world)).await {
         return Finding::Bad(format!("{error:#}"));
     }
     let url = local_url(config.listen_admin);
@@ -34,6 +36,9 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
     if let Some((kind, remote)) = report.dialled().find(|(_, it)| !it.has_link) {
         let advice = "start it, and open its `listen_followers` for UDP";
         return Finding::Bad(format!("it has no link to the {kind} {}; {advice}", remote.url));
+    }
+    if let Some(error) = report.status.disk_error() {
+        return Finding::Bad(error);
     }
     let (phase, meaning) = explain(&report.status.phase);
     let text = format!("it is {phase}: {meaning}");
@@ -80,13 +85,18 @@ pub(super) fn check_note_of_mounts(config: &Config) -> Option<Finding> {
 }
 
 /// What the next start would refuse.
-fn check_folders(config: &Config, founding: &Founding) -> anyhow::Result<()> {
+fn check_start(config: &Config, world: Hash) -> anyhow::Result<()> {
+    config.refuse_an_index_on_a_witness()?;
+    config.page.as_deref().map(crate::page::Page::read).transpose()?;
     bugs::refuse_to_start_after_one(&config.log_folder)?;
     let key = config.key.as_deref().map(key_file::read).transpose()?;
     let key = key.map(|key| key.ed25519().public());
-    Label::log(founding.id(), key).check(&config.log_folder)?;
-    key.map(|key| crate::node::mark::check(&config.mark_folder, founding.id(), key)).transpose()?;
-    Label::state(founding.id()).check(&config.state_folder)?;
+    Label::log(world, key).check(&config.log_folder)?;
+    if let Some((key, file)) = key.zip(config.key.as_ref()) {
+        crate::node::mark::check(&config.mark_folder, world, key)?;
+        NoteFile::of_readable_tick(&config.seal_beside(file), world, key)?;
+    }
+    Label::state(world).check(&config.state_folder)?;
     foreign::find(&config.log_folder)?;
     for folder in [&config.log_folder, &config.state_folder] {
         check_place(config, folder)?;
@@ -101,8 +111,11 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
     if let Err(error) = hollowmere_history::Archive::check_location(&config.archive) {
         return Finding::Bad(error.to_string());
     }
-    let check = |folder| check_place(config, folder).and_then(|()| check_writable(folder));
-    if let Some(Err(error)) = config.archive_folder().map(check) {
+    let check = |config: &Config| {
+        let Some(folder) = config.archive_folder() else { return Ok(()) };
+        check_place(config, folder).and_then(|()| check_writable(folder))
+    };
+    if let Err(error) = patiently(config, check).await {
         return Finding::Bad(format!("{error:#}"));
     }
     let url = local_url(config.listen_admin) + "/metrics";
@@ -113,7 +126,9 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
         metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok())
     };
     match (gauge("archive_failing"), gauge("missing_ticks"), gauge("damaged_segments")) {
-        (Some(1.0), ..) => Finding::Bad("its last use failed; the node's log has the error".into()),
+        (Some(1.0), ..) => {
+            Finding::Bad("it fails or hangs; `hollowmere status` has the error".into())
+        }
         (_, Some(0.0), Some(0.0)) => Finding::Good("history is whole".into()),
         (_, Some(missing), Some(damaged)) => Finding::Doubt(format!(
             "{missing} ticks and {damaged} damaged segments are still to be fetched from peers"

@@ -8,6 +8,15 @@ use super::Config;
 use crate::{admin::SecretUrl, remote};
 
 impl Config {
+    pub fn refuse_an_index_on_a_witness(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.key.is_none() || self.index_hours == 0,
+            "an index would compete with this witness's votes for the disk; set `index_hours` on \
+             a follower, and name that in `indexes`"
+        );
+        Ok(())
+    }
+
     pub(super) fn check(mut self) -> anyhow::Result<Self> {
         for (key, folder) in [
             ("log_folder", &*self.log_folder),
