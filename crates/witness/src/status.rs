@@ -139,7 +139,7 @@ pub enum PhaseLabel {
     /// Another process uses its key.
     Twin,
     Signing,
-    /// It may vote, but the world has moved on for a while without its signature.
+    /// It may vote, but the world has moved on for a while without its signature. Or it is behind, and its log's disk hangs.
     Stalled,
     /// The world moves on without the actions that it has taken, so it takes no more.
     LeftOut,

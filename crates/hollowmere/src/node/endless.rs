@@ -4,7 +4,7 @@
 use std::{
     sync::{
         Once,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI32, Ordering::Relaxed},
     },
     thread,
     time::Duration,
@@ -19,6 +19,7 @@ const LOOKS_MAX: u32 = 6;
 
 static ENDLESS: Mutex<Option<String>> = Mutex::new(None);
 static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+static EXIT_STATUS: AtomicI32 = AtomicI32::new(0);
 
 /// A sentence for the operator, while a call has been running for about three seconds or more.
 pub fn call() -> Option<String> {
@@ -34,6 +35,12 @@ impl Watch {
         THREAD.call_once(|| drop(thread::spawn(watch)));
         IS_STOPPING.store(false, Relaxed);
         Self(())
+    }
+
+    /// The node stops for this error, which an endless call must not hide.
+    pub fn handle_error(&self, error: &anyhow::Error) {
+        EXIT_STATUS.store(1, Relaxed);
+        call().inspect(|_| tracing::error!("{error:#}"));
     }
 }
 
@@ -64,7 +71,7 @@ fn watch() {
             tracing::error!("{sentence}");
         }
         if IS_STOPPING.load(Relaxed) {
-            crate::process::exit(0);
+            crate::process::exit(EXIT_STATUS.load(Relaxed));
         }
     }
 }
