@@ -8,6 +8,15 @@ use super::Config;
 use crate::{admin::SecretUrl, remote};
 
 impl Config {
+    pub fn refuse_an_index_on_a_witness(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.key.is_none() || self.index_hours == 0,
+            "an index would compete with this witness's votes for the disk; set `index_hours` on \
+             a follower, and name that in `indexes`"
+        );
+        Ok(())
+    }
+
     pub(super) fn check(mut self) -> anyhow::Result<Self> {
         for (key, folder) in [
             ("log_folder", &*self.log_folder),
@@ -17,8 +26,8 @@ impl Config {
         ] {
             check_folder(key, folder, &self.home)?;
         }
-        if !self.archive.contains("://") {
-            check_folder("archive", self.archive.as_ref(), &self.home)?;
+        if let Some(folder) = self.archive_folder() {
+            check_folder("archive", folder, &self.home)?;
         }
         if let Some(Ok(page)) = self.page.as_ref().map(|folder| folder.canonicalize()) {
             let home = self.home.join(".");
