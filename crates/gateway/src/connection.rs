@@ -136,7 +136,8 @@ impl Connection for Player {
             }
             gateway.old_ticks.pay(&visitor, 1).await;
             if let Some(upstream) = gateway.upstream() {
-                return upstream.read_past(tick, citizen, &visitor.sender).await;
+                let read = upstream.read_past(tick, citizen, &visitor.sender);
+                return gateway.in_turn(visitor.sender.origin, tick, read).await;
             }
             // In a task of its own, or the whole tick would wait for a stream that is busy.
             let (mut task, origin) = (JoinSet::new(), visitor.sender.origin);

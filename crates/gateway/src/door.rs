@@ -20,6 +20,7 @@ use crate::{
     Limits, Origin, Recent, Source,
     backlog::{Backlog, Waiting},
     joins::{Join, Joins},
+    shares::Share,
 };
 use foldhash::HashMap;
 use hollowmere_governance::{amendment, clock, cold_keys};
@@ -113,7 +114,7 @@ struct Record {
     /// The latest of those that its last key signed.
     latest: Option<Numbered>,
     /// Which of its network's shares of the lane it draws on.
-    share: u8,
+    share: Option<Share>,
 }
 
 /// An action's place among those of its key.
@@ -435,10 +436,8 @@ impl State {
 
 impl Waiting for Unchecked {
     fn path(&self) -> [u64; 4] {
-        let [network, address, connection] = self.ticket.sender.path();
-        // The low byte of a network's key is zero.
-        let share = u64::from(self.ticket.sender.record.lock().share);
-        [network | share, address, connection, self.action.citizen.into()]
+        let [share, address, connection] = self.ticket.sender.path_of_actions();
+        [share, address, connection, self.action.citizen.into()]
     }
 
     fn served_at(&self) -> Instant {
@@ -483,7 +482,7 @@ impl Sender {
     /// No two open connections to one door may have the same number.
     pub fn new(origin: Origin, connection: u64) -> Self {
         let forgeries = Budget::per_second(1, FORGERIES_MAX);
-        let record = Record { forgeries, served_at: Instant::default(), latest: None, share: 0 };
+        let record = Record { forgeries, served_at: Instant::default(), latest: None, share: None };
         Self { origin, connection, record: Arc::new(record.into()) }
     }
 
@@ -491,10 +490,8 @@ impl Sender {
         self.record.lock().forgeries.spend(1, now);
     }
 
-    /// A network has one share of a full lane for each of its first few streams, or the phones behind a carrier's address
-    /// would together get as much as one player at home, and most would take the door for shut.
-    pub fn take_share(&self, share: u8) {
-        self.record.lock().share = share;
+    pub(crate) fn draw_on(&self, share: Share) {
+        self.record.lock().share = Some(share);
     }
 
     /// Whether to close the connection. Its address is not blamed, since that may be others' too.
@@ -505,6 +502,14 @@ impl Sender {
     /// Its place in a [`Fair`] queue.
     pub fn path(&self) -> [u64; 3] {
         [self.origin.network(), self.origin.address(), self.connection]
+    }
+
+    /// The same for a queue of actions, in which each [share](crate::shares) of a network counts like a network.
+    pub fn path_of_actions(&self) -> [u64; 3] {
+        let [network, address, connection] = self.path();
+        // The low byte of a network's key is zero.
+        let share = self.record.lock().share.as_ref().map_or(0, |share| share.number);
+        [network | u64::from(share), address, connection]
     }
 }
 

@@ -15,6 +15,7 @@ use crate::{
     bearing::Bearing,
     crowding::Crowding,
     line::{Line, Turn, Waiter},
+    shares::Shares,
 };
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::api::{Follow, Goodbye, Hello, Reply, Wait};
@@ -46,6 +47,7 @@ const QUIET_MS_MAX: u64 = Wait::RETURN_MS_MIN as u64;
 pub struct Places {
     tick_ms: u64,
     state: Mutex<State>,
+    shares: Shares,
     /// Every stream reads these two with every message, so they are outside the lock.
     review_at_ms: AtomicU64,
     to_ask: AtomicU64,
@@ -99,6 +101,7 @@ impl Places {
         Arc::new(Self {
             tick_ms: tick_length.as_millis() as u64,
             state: state.into(),
+            shares: Shares::default(),
             review_at_ms: AtomicU64::new(0),
             to_ask: AtomicU64::new(0),
         })
@@ -144,7 +147,7 @@ impl Places {
             inside.pop_heaviest().expect("a network has that weight").notify_one();
         }
         let turn = line.admit(waiter).map(|turn| (waiter, turn));
-        sender.take_share((neighbours % network_places.max(1)) as u8);
+        sender.draw_on(self.shares.take(path[0], network_places));
         inside.push(&path, 1, leave);
         by_age.insert(path[2], path);
         let can_move = knows_line && citizen.is_some();
@@ -153,6 +156,11 @@ impl Places {
         let is_crowded = can_move && (free <= 0 || crowding.excess(count + 1) > 0);
         let advice = is_crowded.then(|| place.ask_to_move(now));
         Ok((place, advice))
+    }
+
+    /// For a stream that has its place at a relay, and its actions' door here.
+    pub fn give_share(&self, sender: &Sender) {
+        sender.draw_on(self.shares.take(sender.origin.network(), self.bounds().network_places));
     }
 
     /// For a newcomer who may have a place, but not the bytes of a login yet. Returns the connection's last message.

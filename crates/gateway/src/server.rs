@@ -17,7 +17,7 @@ use crate::{
     turns::Turns,
 };
 use axum::{Router, extract::Request};
-use hollowmere_history::SWEPT_TICKS;
+use hollowmere_history::sweeps::{Age, stretch_of};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::Tick;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -97,8 +97,6 @@ pub struct Gateway {
     pub(crate) certificates: Certificates,
     pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
-    /// For the requests that a relay passes on.
-    pub(crate) lookups: Turns<32, 64>,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: http::Asks,
     pub(crate) written_scenes: http::WrittenScenes,
@@ -153,7 +151,6 @@ impl Gateway {
             certificates: Certificates::default(),
             named: SharedProofs::default(),
             turns: Turns::default(),
-            lookups: Turns::default(),
             asks: Arc::default(),
             written_scenes: http::WrittenScenes::default(),
             counters: delivery.counters.clone(),
@@ -303,8 +300,6 @@ impl Gateway {
     pub(crate) fn keep_house(&self) {
         self.follow_committee();
         self.shapers().into_iter().for_each(Shaper::forget_idle);
-        self.turns.forget_idle();
-        self.lookups.forget_idle();
     }
 
     /// A tick from history, once the visitor's turn has come.
@@ -317,16 +312,28 @@ impl Gateway {
         self.read_paid_past(visitor.sender.origin, tick).await
     }
 
-    /// A crowd that wants the same recent ticks must wait together, or each would be rebuilt many times.
     pub(crate) async fn read_paid_past(
         &self,
         origin: Origin,
         tick: Tick,
     ) -> Option<Arc<TickReceipts>> {
-        let newest = self.recent().newest().map_or(Tick::MAX, |newest| newest.certified.tick());
-        let is_old = newest.since(tick) > SWEPT_TICKS;
-        let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
-        self.source().past(tick).await
+        self.in_turn(origin, tick, async { self.source().past(tick).await }).await
+    }
+
+    /// Each stretch of old ticks makes all others wait, so an address may want only a few at a time. A crowd that wants
+    /// the same ticks must wait together, or each tick would be rebuilt many times.
+    pub(crate) async fn in_turn<T>(
+        &self,
+        origin: Origin,
+        tick: Tick,
+        read: impl Future<Output = T>,
+    ) -> T {
+        let newest = self.feed().ticks().newest_tick().unwrap_or(Tick::MAX);
+        let _turn = match Age::of(tick, newest) {
+            Age::Recent => None,
+            Age::Old => Some(self.turns.take_together(origin, stretch_of(tick)).await),
+        };
+        read.await
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener, router: Router) {

@@ -268,6 +268,25 @@ fn streams_behind_one_address_have_a_share_each_up_to_their_networks_places() {
 }
 
 #[test]
+fn a_stream_that_replaces_another_gets_the_share_that_has_become_free() {
+    let founding = Stage::new(4, 0, 0).founding;
+    let bounds = Bounds { network_places: 8, ..Limits::default().bounds(&founding) };
+    let (places, mut inside) = (Places::new(bounds, founding.tick_length()), Vec::new());
+    let (world, follow) = (Hash::default(), Follow::Ticks);
+    let hello = Hello { version: VERSION, world, follow, resume: None, skip_from: Tick(0) };
+    for connection in 0..20 {
+        if inside.len() == 8 {
+            drop(inside.remove(0));
+        }
+        let sender = sender("192.0.2.1", connection);
+        let place = places.enter(&sender, &hello, Arc::default(), Instant::default()).unwrap();
+        inside.push((place, sender));
+    }
+    let shares = inside.iter().map(|(_, sender)| sender.path_of_actions()[0]);
+    assert_eq!(std::collections::BTreeSet::from_iter(shares).len(), 8);
+}
+
+#[test]
 fn the_citizens_on_one_connection_share_its_part() {
     let (porch, follower) = (Porch::new(9, Limits::default()), sender("192.0.2.1", 0));
     (0..16).for_each(|sequence| porch.offer(porch.sign(0, sequence), &follower, 0));

@@ -88,12 +88,15 @@ pub(crate) async fn first_held(peers: &Peers, peer: WitnessId, from: Tick) -> Op
     decode::<Answer>(&answer).ok()?.records.first().map(|tick| decode(tick)).transpose().ok()
 }
 
+pub(crate) fn read_request(mut bytes: &[u8]) -> Option<(Request, Form)> {
+    let request = decode_first(&mut bytes).ok()?;
+    Some((request, if bytes.is_empty() { Form::Record } else { decode(bytes).ok()? }))
+}
+
 impl Shared {
-    pub(crate) async fn answer(&self, mut bytes: &[u8]) -> (Bytes, usize) {
+    pub(crate) async fn answer(&self, bytes: &[u8]) -> (Bytes, usize) {
         let (mut answer, mut read_bytes) = (Answer::default(), 0);
-        if let Ok(request) = decode_first::<Request>(&mut bytes)
-            && let Ok(form) = if bytes.is_empty() { Ok(Form::Record) } else { decode(bytes) }
-        {
+        if let Some((request, form)) = read_request(bytes) {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
                 let arrived = async { newest.wait_for(|&it| it >= request.from).await };

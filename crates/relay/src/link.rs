@@ -29,7 +29,7 @@ struct Service {
     port: Arc<RelayedPort>,
 }
 
-/// Serves one relay until its link closes.
+/// Serves one relay until its link closes. A request that the relay gives up ends at once, and so frees its stream.
 pub async fn serve(link: Link, publisher: Arc<Publisher>, port: RelayedPort) {
     let service =
         Arc::new(Service { subscriber: publisher.subscriber(), publisher, port: port.into() });
@@ -59,11 +59,14 @@ impl Service {
                 request.answer_in_pieces(length, self.publisher.pieces(answer), is_urgent).await
             }
             Topic::Actions => {
-                request.answer(encode(&self.port.admit(decode(&body).ok()?).await).into()).await
+                let verdicts = self.port.admit(decode(&body).ok()?);
+                let verdicts = request.unless_given_up(verdicts).await?;
+                request.answer(encode(&verdicts).into()).await
             }
             Topic::Lookup => {
                 let (origin, lookup) = decode(&body).ok()?;
-                request.answer(encode(&self.port.look_up(origin, lookup).await).into()).await
+                let answer = request.unless_given_up(self.port.look_up(origin, lookup)).await?;
+                request.answer(encode(&answer).into()).await
             }
         }
     }

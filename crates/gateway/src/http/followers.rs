@@ -50,6 +50,22 @@ pub(super) struct Ask {
     place: oneshot::Receiver<()>,
 }
 
+/// The most that an honest request needs. A relay passes on nothing longer, and no other topic.
+pub(super) fn request_bytes_max(topic: &str) -> Result<usize, Problem> {
+    match topic {
+        "actions" => Ok(FORWARDED_ACTIONS_MAX * 2 * Action::VERB_BYTES_MAX),
+        "snapshot" => Ok(snapshot::REQUEST_BYTES_MAX),
+        "history" | "inputs" | "certificate" | "hops" | "lease" | "handovers" => Ok(256),
+        // The program adds these to a witness's port.
+        "holding" | "retired" | "turnout" => Ok(256),
+        _ => Err(no_such_topic()),
+    }
+}
+
+fn no_such_topic() -> Problem {
+    Problem::not_found("there is no such topic")
+}
+
 pub(super) async fn answer(
     State(gateway): State<Arc<Gateway>>,
     Extension(visitor): Extension<Visitor>,
@@ -73,7 +89,7 @@ pub(super) async fn answer(
             let committees = &gateway.founding().committees;
             return Ok(encode(&committees.handovers_after(after)).into_response());
         }
-        _ => return Err(Problem::not_found("there is no such topic")),
+        _ => return Err(no_such_topic()),
     };
     let is_snapshot = topic == Topic::Snapshot;
     let cost_min = if is_snapshot { snapshot::COST_PER_REQUEST_BYTE * request.len() } else { 0 };

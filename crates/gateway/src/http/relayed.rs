@@ -4,7 +4,7 @@
 //! seat's relays together give an address what one door gives. The witness believes such an address only on a link that
 //! it has dialled itself, to a relay that its operator has named.
 
-use super::{BODY_BYTES_MAX, Paid, Problem};
+use super::{Paid, Problem, followers};
 use crate::{
     Gateway, Origin, Sender, Serving, clock::now, door::rests_on_a_tick, occupancy::Visitor,
     socket::MESSAGE_BYTES_MAX,
@@ -27,7 +27,7 @@ use hollowmere_protocol::{
 };
 use parking_lot::Mutex;
 use std::{net::IpAddr, sync::Arc, time::Duration};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, task::JoinSet};
 use tower::ServiceExt;
 
 /// A connection that has been quiet for so long is a new one to the door.
@@ -90,7 +90,10 @@ pub(super) async fn pass_on(
         return Ok(next.run(request).await);
     }
 
-    let bytes_max = if path.starts_with("/v1/peer/") { BODY_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+    let bytes_max = match path.strip_prefix("/v1/peer/") {
+        Some(topic) => followers::request_bytes_max(topic)?,
+        None => MESSAGE_BYTES_MAX,
+    };
     let (head, body) = request.into_parts();
     let lookup = Lookup {
         method: head.method.to_string(),
@@ -98,7 +101,6 @@ pub(super) async fn pass_on(
         content_type: content_type(&head.headers),
         body: to_bytes(body, bytes_max).await.map_err(|_| Reason::Oversized)?,
     };
-    let _turn = gateway.lookups.take(visitor.sender.origin).await;
     let LookupAnswer { status, content_type, body } =
         upstream.look_up(lookup, &visitor.sender).await?;
     let mut response = http::Response::builder().status(status);
@@ -145,15 +147,15 @@ impl Serving {
 }
 
 impl RelayedPort {
-    /// A lookup runs to its end although the relay has stopped waiting, and so is paid for.
+    /// Dropping this ends the work, since the relay has then given the turn to another.
     pub async fn look_up(
         self: &Arc<Self>,
         origin: Origin,
         lookup: Lookup,
     ) -> Result<LookupAnswer, Reason> {
-        let port = self.clone();
-        let answer = self.runtime.spawn(async move { port.answer(origin, lookup).await });
-        answer.await.unwrap_or(Err(Reason::NotReady))
+        let (port, mut task) = (self.clone(), JoinSet::new());
+        task.spawn_on(async move { port.answer(origin, lookup).await }, &self.runtime);
+        task.join_next().await.and_then(Result::ok).unwrap_or(Err(Reason::NotReady))
     }
 
     async fn answer(&self, origin: Origin, lookup: Lookup) -> Result<LookupAnswer, Reason> {
@@ -214,13 +216,18 @@ impl RelayedPort {
         verdicts
     }
 
-    fn sender(&self, origin: Origin, connection: u64) -> Sender {
+    /// What the door knows one of the relay's streams as.
+    pub fn sender(&self, origin: Origin, connection: u64) -> Sender {
         let (Senders { all, swept_at }, now) = (&mut *self.senders.lock(), now());
         if now >= *swept_at + QUIET / 4 {
             *swept_at = now;
             all.retain(|_, (_, acted_at)| now < *acted_at + QUIET);
         }
-        let new = || (Sender::new(origin, self.gateway.occupancy.new_number()), now);
+        let new = || {
+            let sender = Sender::new(origin, self.gateway.occupancy.new_number());
+            self.gateway.delivery.places.give_share(&sender);
+            (sender, now)
+        };
         if all.len() >= SENDERS_MAX && !all.contains_key(&connection) {
             return new().0;
         }

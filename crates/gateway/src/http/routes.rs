@@ -11,6 +11,7 @@ use axum::{
     http::StatusCode,
     response::Response,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use hollowmere_protocol::{
     Action, ActionError, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
     Hash, PageProof, Receipts, ReceiptsProof, Tick, api::Reason, decode, encode,
@@ -23,6 +24,9 @@ use std::{
 };
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// History's sweep passes a reader that asks for a tick only once it has the one before.
+const FATE_TICKS_AHEAD: usize = 8;
 
 pub(super) type Shared = State<Arc<Gateway>>;
 pub(super) type Parts<T> = Result<Path<T>, PathRejection>;
@@ -229,25 +233,28 @@ async fn fate(
     }
     let citizen = in_tree(action.citizen)?;
     let (describer, mut ticks) = (gateway.describer()?, Vec::new());
-    let mut is_confirmed = false;
-    for tick in FateProof::first_tick(&action).through(action.expiry) {
-        let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
-        if !is_confirmed && !gateway.holds(tick)? {
+    let mut next = FateProof::first_tick(&action);
+    // To say that it is pending is to speak of the present.
+    for needs_present in [false, true] {
+        if needs_present {
             gateway.confirm().await?;
-            is_confirmed = true;
         }
-        if !gateway.holds(tick)? {
-            break;
+        let held = next.through(action.expiry.min(gateway.newest_held()?.certified.tick()));
+        let reads = stream::iter(held).map(|tick| gateway.receipts(tick, citizen, &visitor));
+        let mut reads = reads.buffered(FATE_TICKS_AHEAD);
+        loop {
+            let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
+            let Some((certified, receipts)) = reads.try_next().await? else { break };
+            let fate = Fate::in_tick(&action, certified.tick(), &receipts.receipts);
+            if matches!(fate, Some(Fate::Applied { .. } | Fate::Displaced { .. })) {
+                ticks.clear();
+            }
+            ticks.push((certified.header, receipts));
+            next = certified.tick().next();
+            let Some(fate) = fate else { continue };
+            let proof = encode(&FateProof { certificate: certified.certificate().clone(), ticks });
+            return Ok(Json(json::Fate::new(describer, &action, Some(&fate), proof)));
         }
-        let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
-        let fate = Fate::in_tick(&action, tick, &receipts.receipts);
-        if matches!(fate, Some(Fate::Applied { .. } | Fate::Displaced { .. })) {
-            ticks.clear();
-        }
-        ticks.push((certified.header, receipts));
-        let Some(fate) = fate else { continue };
-        let proof = encode(&FateProof { certificate: certified.certificate().clone(), ticks });
-        return Ok(Json(json::Fate::new(describer, &action, Some(&fate), proof)));
     }
     Ok(Json(json::Fate::new(describer, &action, None, Vec::new())))
 }

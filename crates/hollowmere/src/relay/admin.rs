@@ -63,7 +63,10 @@ pub fn explain(phase: Phase) -> (&'static str, &'static str) {
             "unanswered",
             "its witness has called, and gives no feed; name this relay under `relays`, not `sentries`",
         ),
-        Phase::Waiting => ("waiting", "its witness is not current; see that one's status"),
+        Phase::Waiting => (
+            "waiting",
+            "its witness is behind or cut off, or the world has halted; see that one's status",
+        ),
         Phase::Loading => ("loading", "it is fetching the scenes from its witness"),
         Phase::CatchingUp => ("catching_up", "it is fetching the ticks that it missed"),
         Phase::Serving => ("serving", ALL_IS_WELL),

@@ -1,6 +1,6 @@
 //! A relay's link to its witness, and the followers that spare the witness strangers' reads of history.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -12,9 +12,13 @@ use tokio::time::{Instant, timeout};
 
 use crate::remote::Remotes;
 
-/// Longer than a follower holds a request for the next tick.
+/// After this, one lookup goes to the witness.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A follower that has failed is passed over for so long.
+/// A lookup that takes so long may be dear, or its follower may hang. A question that costs nothing shows which.
+const SLOW: Duration = Duration::from_secs(1);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_PATH: &str = "/v1/index";
+/// A follower that answers nothing is passed over for so long.
 const REST: Duration = Duration::from_secs(10);
 
 pub struct Lines {
@@ -40,7 +44,7 @@ impl Line for Lines {
         self.witness.ask(topic, request)
     }
 
-    /// Always the first that is up, since the parts of a snapshot must all come from one.
+    /// Always the first that is up, which then has the wanted ticks in its cache.
     fn ask_follower<'a>(&'a self, lookup: &'a Lookup) -> BoxFuture<'a, Option<LookupAnswer>> {
         Box::pin(async move {
             // A URL's parser would resolve these, and so leave the routes that are meant for a follower.
@@ -48,12 +52,51 @@ impl Line for Lines {
                 return None;
             }
             let remote = self.rests.lock().iter().position(|&until| until <= Instant::now())?;
-            let answer = timeout(PATIENCE, self.followers.look_up(remote, lookup)).await;
-            let answer = answer.ok().flatten();
-            if answer.is_none() {
+            let ask = |lookup| self.followers.look_up(remote, lookup);
+            let probe = Lookup::get(PROBE_PATH.into());
+            unless_down(ask(lookup), ask(&probe)).await.unwrap_or_else(|Down| {
                 self.rests.lock()[remote] = Instant::now() + REST;
-            }
-            answer
+                None
+            })
         })
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct Down;
+
+/// Anybody can make one lookup slow or make it fail, so only the probe speaks of the follower.
+async fn unless_down<T>(
+    lookup: impl Future<Output = Option<T>>,
+    probe: impl Future<Output = Option<T>>,
+) -> Result<Option<T>, Down> {
+    let mut lookup = pin!(timeout(PATIENCE, lookup));
+    let probe = async { timeout(PROBE_PATIENCE, probe).await.ok().flatten().ok_or(Down) };
+    match timeout(SLOW, &mut lookup).await {
+        Ok(Ok(Some(answer))) => Ok(Some(answer)),
+        Ok(_) => probe.await.map(|_| None),
+        Err(_) => tokio::select! {
+            answer = lookup => Ok(answer.ok().flatten()),
+            Err(down) = probe => Err(down),
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_follower_that_answers_nothing_is_passed_over() {
+        let after = async |seconds, answer| {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            answer
+        };
+        let (some, never) = (Some(()), 1_000);
+        assert_eq!(unless_down(after(4, some), after(0, some)).await, Ok(some));
+        assert_eq!(unless_down(after(never, some), after(0, some)).await, Ok(None));
+        assert_eq!(unless_down(after(0, None), after(0, some)).await, Ok(None));
+        assert_eq!(unless_down(after(0, None), after(0, None)).await, Err(Down));
+        assert_eq!(unless_down(after(never, some), after(never, some)).await, Err(Down));
     }
 }

@@ -45,7 +45,8 @@ const KEEP_ALIVE: Duration = Duration::from_millis(500);
 const BUFFER_BYTES: usize = 4 << 20;
 const ANSWERS_WINDOW_BYTES: u32 = 32 << 20;
 const REQUESTS_MAX: u32 = 256;
-const RELAY_REQUESTS_MAX: u32 = 1_024;
+/// The requests that a relay may have open. A further one waits, whatever its topic.
+pub const RELAY_REQUESTS_MAX: u32 = 1_024;
 const RELAY_UNREAD_BYTES_MAX: u32 = 4 << 20;
 /// The longest answer to a relay.
 pub const FEED_BYTES_MAX: usize = 256 << 20;

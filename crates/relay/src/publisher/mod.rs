@@ -89,7 +89,7 @@ impl Publisher {
             ticks: turns(2),
             scenes: turns(2),
             extracts: turns(4),
-            receipts: turns(8),
+            receipts: turns(16),
             pages: turns(8),
         }
     }

@@ -16,7 +16,7 @@ pub const WAITING_MAX: u64 = 8_192;
 const BATCH_GAP: Duration = Duration::from_millis(3);
 const BATCH_ACTIONS: u64 = 512;
 /// Each is answered once the door has decided all of it, which can take a tick and a half.
-const BATCHES_MAX: usize = 256;
+pub const BATCHES_MAX: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Offer {
@@ -42,7 +42,8 @@ impl Relay {
         action.check_form(&self.founding).map_err(flaw)?;
         self.held.borrow().current_tick().ok_or(Reason::NotReady)?;
         let offer = Offer { action, sender: sender.clone(), refusals: refusals.clone() };
-        self.actions.push(sender.path(), 1, offer).iter().for_each(|it| it.refuse(Reason::Busy));
+        let displaced = self.actions.push(sender.path_of_actions(), 1, offer);
+        displaced.iter().for_each(|it| it.refuse(Reason::Busy));
         Ok(())
     }
 

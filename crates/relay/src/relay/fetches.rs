@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 const BATCH_IDS: u64 = 1_024;
 const BATCH_GAP: Duration = Duration::from_millis(5);
-const BATCHES_MAX: usize = 3;
+pub const BATCHES_MAX: usize = 3;
 /// Each answer has the lightest of the rows that are asked for. A stream may name 64 of the longest.
 const TRIES_MAX: usize = 16;
 
@@ -27,7 +27,7 @@ pub struct Fetch {
 }
 
 /// The items of a batch by their ticks.
-pub(super) fn by_tick<T>(batch: Vec<T>, tick: impl Fn(&T) -> Tick) -> BTreeMap<Tick, Vec<T>> {
+fn by_tick<T>(batch: Vec<T>, tick: impl Fn(&T) -> Tick) -> BTreeMap<Tick, Vec<T>> {
     let mut ticks = BTreeMap::<_, Vec<T>>::new();
     batch.into_iter().for_each(|item| ticks.entry(tick(&item)).or_default().push(item));
     ticks
@@ -96,7 +96,7 @@ impl Relay {
         if expected == Hash::EMPTY {
             return Some(Vec::new());
         }
-        let _turn = self.take_turn(sender).await?;
+        let _turn = self.rooms.for_page(sender).await?;
         let hashes: Option<Vec<Hash>> =
             self.ask(Request::PageHashes { tick, id }, PATIENCE).await?;
         let hashes = hashes?;
@@ -109,7 +109,7 @@ impl Relay {
         (id, number, hash): (EntityId, u32, Hash),
         sender: &Sender,
     ) -> Option<Bytes> {
-        let _turn = self.take_turn(sender).await?;
+        let _turn = self.rooms.for_page(sender).await?;
         let page =
             self.ask::<Option<Bytes>>(Request::Page { tick, id, number }, PATIENCE).await??;
         self.unless_false((page_hash(&page) == hash).then_some(page))

@@ -6,14 +6,18 @@
 //! | [`standing`] | asks how the witness is doing, and so knows whether the relay is current |
 //! | [`followed`] | which entities the next tick is asked for |
 //! | [`fetches`] | gets entities and pages that a tick came without |
+//! | [`recalls`] | gets receipts in ticks that the relay does not hold |
 //! | [`actions`], [`lookups`] | take players' actions and questions to the witness |
+//! | [`rooms`] | bounds what those questions take of the link |
 
 mod actions;
 mod feed;
 mod fetches;
 mod followed;
 mod lookups;
+mod recalls;
 mod report;
+mod rooms;
 mod standing;
 mod ticks;
 
@@ -72,9 +76,8 @@ pub struct Relay {
     confirms: Queue<oneshot::Sender<bool>>,
     fetches: Queue<fetches::Fetch>,
     actions: Queue<actions::Offer>,
-    recalls: Queue<lookups::Recall>,
-    turns: Queue<lookups::Turn>,
-    certificates: lookups::Certificates,
+    recalls: recalls::Recalls,
+    rooms: rooms::Rooms,
     gateways: Mutex<Vec<String>>,
     counters: Mutex<Counters>,
 }
@@ -99,9 +102,8 @@ impl Relay {
             confirms: Queue::new(WAITING_MAX),
             fetches: Queue::new(WAITING_MAX),
             actions: Queue::new(actions::WAITING_MAX),
-            recalls: Queue::new(WAITING_MAX),
-            turns: Queue::new(WAITING_MAX),
-            certificates: lookups::Certificates::default(),
+            recalls: recalls::Recalls::default(),
+            rooms: rooms::Rooms::new(),
             gateways: Mutex::default(),
             counters: Mutex::default(),
         })
@@ -116,7 +118,7 @@ impl Relay {
             self.serve_fetches(),
             self.forward_actions(),
             self.serve_recalls(),
-            self.give_turns(),
+            self.rooms.give_turns(&*self.clock),
             self.learn_gateways(),
         );
     }

@@ -25,7 +25,7 @@ pub enum Phase {
     Unlinked,
     /// The witness has dialled and gives no feed, as when it names this relay under `sentries`.
     Unanswered,
-    /// The witness is not current itself.
+    /// The witness is behind or cut off itself, or the world has halted.
     Waiting,
     /// The scenes are on their way.
     Loading,
@@ -56,7 +56,7 @@ impl Relay {
         let phase = match (&pulse, held.newest_tick()) {
             _ if !self.line.is_linked() => Phase::Unlinked,
             (None, _) => Phase::Unanswered,
-            (Some(pulse), _) if pulse.newest.is_none() => Phase::Waiting,
+            (Some(pulse), _) if pulse.newest.is_none() || !pulse.has_lease => Phase::Waiting,
             (_, None) => Phase::Loading,
             (_, Some(newest)) if self.is_current_at(newest) => Phase::Serving,
             _ => Phase::CatchingUp,

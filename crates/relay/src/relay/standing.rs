@@ -22,7 +22,7 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 const CONFIRM_GAP: Duration = Duration::from_millis(10);
 /// A witness takes up to a lease for its answer, and the relay may then still lack the tick.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(4);
-const CONFIRMS_MAX: usize = 64;
+pub const CONFIRMS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Standing {

@@ -2,6 +2,7 @@
 //!
 //! A tick and its certificate are asked for together. The tick usually comes first, and is made ready while the witnesses
 //! still sign. If the certificate then names another header, that tick is dropped and the certified one is asked for.
+//! Ticks that the relay has missed are asked for many at a time.
 
 use super::{PATIENCE, Relay};
 use crate::{
@@ -12,9 +13,13 @@ use crate::{
 };
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use hollowmere_gateway::{Proofs, Ticks};
-use hollowmere_protocol::{Certified, Tick};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::try_join,
+    stream::{self, FuturesUnordered},
+};
+use hollowmere_gateway::{Proofs, Recent, Ticks};
+use hollowmere_protocol::{Certified, Hash, Tick};
 use hollowmere_state::Scenery;
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +28,9 @@ const LOADING_MAX: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Loading costs the witness a second of a core, so one whose bytes are false is not asked again at once.
 const PAUSE_AFTER_FALSE: Duration = Duration::from_secs(2);
+
+/// The witness's log of 1,024 ticks then takes 64 round trips.
+pub const MISSED_AT_ONCE: usize = 16;
 
 /// Why there is no next tick.
 enum Gap {
@@ -38,7 +46,12 @@ impl Relay {
         loop {
             let newest = self.held().newest().cloned();
             let step = match newest {
-                Some(newest) => self.advance(newest).await,
+                Some(newest) => {
+                    match self.last_missed().filter(|&it| it > newest.certified().tick()) {
+                        Some(last) => self.catch_up(newest, last).await,
+                        None => self.advance(newest).await,
+                    }
+                }
                 None => self.load(floor).await,
             };
             self.upcoming.send_replace(None);
@@ -88,6 +101,32 @@ impl Relay {
         self.counters.lock().starts += 1;
         self.show(shown, oldest);
         tracing::info!(%tick, "loaded the scenes");
+        Ok(())
+    }
+
+    /// The newest tick that has surely left the witness's memory, and so comes without entities.
+    fn last_missed(&self) -> Option<Tick> {
+        self.standing.borrow().witness_tick()?.checked_sub(Recent::TICKS_MAX as u64)
+    }
+
+    async fn catch_up(&self, mut shown: Arc<Shown>, last: Tick) -> Result<(), Gap> {
+        let ask = |tick| {
+            // The witness needs `previous` only for a tick that is not certified yet.
+            let request = move || {
+                let (ids, base) = Default::default();
+                (Request::Next { tick, previous: Hash::EMPTY, ids, base }, ())
+            };
+            try_join(self.certificate(tick), self.await_tick(request))
+        };
+        let missed = stream::iter(shown.certified().tick().next().through(last));
+        let mut missed = missed.map(ask).buffered(MISSED_AT_ONCE);
+        while let Some(((certified, oldest), (next, ()))) = missed.try_next().await? {
+            let threads = self.workers.feed.clone();
+            let outcome = on(&self.workers.feed, move || shown.next(next, Vec::new(), &threads));
+            let next = outcome.await.and_then(|outcome| Shown::new(outcome, &certified));
+            self.show(next.ok_or(Gap::False)?, oldest);
+            shown = self.held().newest().expect("it was just shown").clone();
+        }
         Ok(())
     }
 

@@ -1,10 +1,10 @@
 //! Actions and lookups at a relay fare as they would at its witness.
 
 use crate::{
-    rig::{CITIZENS, Witness, get, http, patiently, until},
+    rig::{CITIZENS, Witness, get, http, patiently, sender, until},
     stage::{Stage, port::Raw, say},
 };
-use hollowmere_gateway::{Limits, LookupAnswer, json::SignedAction};
+use hollowmere_gateway::{Limits, LookupAnswer, Places, Upstream, json::SignedAction};
 use hollowmere_protocol::{
     Action, Tick,
     account::AccountVerb,
@@ -119,7 +119,8 @@ async fn every_route_answers_as_at_the_witness_and_history_goes_to_a_follower() 
         relayed.tap.follower.lock().0 = Some(answer);
         for path in own.iter().chain(&present).chain(&history) {
             let is_followers = get(&relayed.serving, path).await.1 == "a follower's";
-            assert_eq!(is_followers, is_taken && history.contains(path), "{path}");
+            let is_old_tick = history.contains(path) && path.starts_with("/v1/ticks/");
+            assert_eq!(is_followers, is_taken && is_old_tick, "{path}");
         }
     }
 }
@@ -136,4 +137,34 @@ async fn strangers_lookups_that_use_up_the_witnesss_rate_keep_no_action_out() {
     until(|| (witness.serving.gateway.load().waiting_messages > 200).then_some(())).await;
     let late = witness.backstage.stage.lock().sign(1, 5, Tick(0), &say("hi"));
     assert_eq!(refusal(&mut stream, &late).await, Reason::Expired, "it has reached the door");
+}
+
+#[tokio::test]
+async fn streams_at_one_address_have_a_share_each_of_the_witnesss_door() {
+    let witness = Witness::start(Limits::default());
+    let ports = [1, 2].map(|host| witness.serving.relayed_ports()([192, 0, 2, host].into()));
+    let origin = sender(0, 1).origin;
+    let senders = (0..20).flat_map(|number| ports.each_ref().map(|it| it.sender(origin, number)));
+    let shares = std::collections::BTreeSet::from_iter(senders.map(|it| it.path_of_actions()[0]));
+    assert_eq!(shares.len(), 40);
+}
+
+/// On one thread, the relay passes nothing on while the test offers.
+#[tokio::test]
+async fn streams_at_one_address_have_a_share_each_of_a_relays_full_queue() {
+    let mut witness = Witness::start(Limits::default());
+    let (action, relayed) = (witness.bustle().remove(0), witness.relay().await);
+    let places =
+        Places::new(relayed.serving.gateway.bounds(), witness.backstage.founding.tick_length());
+    let mut refusals = [(); 2].map(|()| tokio::sync::mpsc::unbounded_channel());
+    for number in 1..=32 {
+        for (network, (refusals, _)) in [0, number].into_iter().zip(&refusals) {
+            let sender = sender(network, 1);
+            places.give_share(&sender);
+            for _ in 0..200 {
+                Upstream::offer(&*relayed.relay, action.clone(), &sender, refusals).unwrap();
+            }
+        }
+    }
+    assert_eq!(refusals.each_mut().map(|(_, refused)| refused.len()), [32 * (200 - 128); 2]);
 }

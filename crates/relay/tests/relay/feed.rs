@@ -163,3 +163,28 @@ async fn a_relays_pace_follows_what_its_witness_has_seen_the_uplink_carry() {
         () = measured => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_ticks_of_an_outage_are_asked_for_many_at_a_time() {
+    let mut witness = Witness::start(Limits::default());
+    let (relayed, prompt) = (witness.relay().await, witness.relay().await);
+    let held_back = relayed.tap.tick_gate.write().await;
+    for _ in 0..6 * Recent::TICKS_MAX {
+        witness.certify(Vec::new());
+        prompt.reaches(witness.newest()).await;
+    }
+    relayed.until(|it| it.witness_newest == Some(witness.newest())).await;
+    drop(held_back);
+    assert_eq!(relayed.reaches(witness.newest()).await.counters.starts, 1);
+    assert_eq!(*relayed.tap.ticks_at_once.lock(), 16);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_relay_of_a_witness_without_a_lease_says_that_it_waits() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    for (has_lease, phase) in [(false, Phase::Waiting), (true, Phase::Serving)] {
+        *witness.backstage.has_lease.lock() = has_lease;
+        relayed.until(|it| it.phase == phase).await;
+    }
+}

@@ -2,6 +2,8 @@
 
 mod doors;
 mod feed;
+mod followers;
+mod history;
 mod rig;
 #[path = "../../../gateway/tests/stage/mod.rs"]
 mod stage;

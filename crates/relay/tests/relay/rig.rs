@@ -8,7 +8,8 @@ use crate::stage::{
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture};
 use hollowmere_gateway::{
-    Config, Gateway, Limits, LinkServer, Lookup, LookupAnswer, MachineClock, Sentry, Serving,
+    Config, Gateway, Limits, LinkServer, Lookup, LookupAnswer, MachineClock, Sender, Sentry,
+    Serving,
 };
 use hollowmere_network::{
     Uplink,
@@ -24,7 +25,7 @@ use hollowmere_relay::{Line, Phase, Publisher, Relay, Report, Topic, Workers, li
 use hollowmere_rules::{Area, Verb};
 use parking_lot::Mutex;
 use std::{
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
     sync::Arc,
     time::Duration,
 };
@@ -32,6 +33,8 @@ use tokio::{sync::RwLock, task::JoinSet};
 use tokio_tungstenite::tungstenite::Message;
 
 pub const CITIZENS: u32 = 2_000;
+/// How a request for a tick begins.
+const NEXT: u8 = 3;
 
 pub struct Witness {
     pub backstage: Arc<Backstage>,
@@ -58,6 +61,10 @@ type Tamper = Box<dyn FnMut(&mut Vec<u8>) + Send>;
 pub struct Tap {
     /// Nothing is asked of the feed while a test holds this for writing.
     pub gate: RwLock<()>,
+    /// The same for requests for a tick alone, and the most of those that were open at once.
+    pub tick_gate: RwLock<()>,
+    pub ticks_at_once: Mutex<usize>,
+    open_ticks: Arc<()>,
     /// Is given each answer of the feed.
     pub tamper: Mutex<Option<Tamper>>,
     /// What a follower answers to everything, and the paths that it was asked for.
@@ -77,6 +84,12 @@ impl Line for Tapped {
                 return self.0.ask(topic, request).await;
             }
             drop(self.1.gate.read().await);
+            let open = (request[0] == NEXT).then(|| self.1.open_ticks.clone());
+            if let Some(open) = &open {
+                drop(self.1.tick_gate.read().await);
+                let mut most = self.1.ticks_at_once.lock();
+                *most = (Arc::strong_count(open) - 1).max(*most);
+            }
             let mut answer = self.0.ask(topic, request).await?.to_vec();
             self.1.tamper.lock().iter_mut().for_each(|tamper| tamper(&mut answer));
             Some(answer.into())
@@ -234,6 +247,11 @@ pub async fn frames(stream: &mut Raw) -> Vec<Bytes> {
             _ => return [frames, vec![frame]].concat(),
         }
     }
+}
+
+/// A connection of its own, from a host in the network of this number.
+pub fn sender(network: u32, host: u8) -> Sender {
+    Sender::new(IpAddr::from([10, 0, network as u8, host]).into(), rand::random())
 }
 
 pub fn http() -> reqwest::Client {

@@ -105,8 +105,7 @@ async fn a_player_who_resumes_or_recalls_gets_the_same_bytes_however_long_ago_it
             assert!(!recalled.receipts.receipts.is_empty());
         }
     }
-    let asked = relayed.tap.follower.lock().1.clone();
-    assert!(asked.contains(&"/v1/ticks/2/receipts/13".into()), "old ticks are a follower's work");
+    assert_eq!(relayed.tap.follower.lock().1, [""; 0], "the witness has all of these");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 const SERVED_BYTES_PER_S: u64 = 60_000_000;
 const SERVED_AT_ONCE: usize = 2;
 /// No honest request is longer.
-const REQUEST_BYTES_MAX: usize = 64 << 10;
+pub const REQUEST_BYTES_MAX: usize = 64 << 10;
 /// Each four bytes of a request may make the server hash a leaf, and add nothing to the answer.
 pub const COST_PER_REQUEST_BYTE: usize = 4;
 /// How often the memory that pinned snapshots keep is measured.

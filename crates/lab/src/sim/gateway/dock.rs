@@ -94,7 +94,11 @@ impl Dock {
 
     async fn admit(&self, actions: Vec<RelayedAction>) -> Verdicts {
         let offer = |RelayedAction { origin, connection, action }| {
-            let new = || Sender::new(origin, self.port.accepted.fetch_add(1, Relaxed));
+            let new = || {
+                let sender = Sender::new(origin, self.port.accepted.fetch_add(1, Relaxed));
+                self.port.delivery.places.give_share(&sender);
+                sender
+            };
             let sender = self.senders.lock().entry(connection).or_insert_with(new).clone();
             let (refusals, refusal) = unbounded_channel();
             self.port.offer(action, &sender, &refusals, &self.process).map(|()| refusal)

@@ -1,0 +1,115 @@
+//! A relay gives its witness's answers, whatever its follower has or lacks.
+
+use crate::rig::{Relayed, Witness, get, http};
+use bytes::Bytes;
+use hollowmere_gateway::{Limits, LookupAnswer, Serving};
+use hollowmere_protocol::{Tick, encode};
+use hollowmere_state::catch_up::{Answer, Request};
+use serde_json::{Value, json};
+
+async fn post(at: &Serving, topic: &str, body: &[u8]) -> (u16, Bytes) {
+    let url = format!("http://{}/v1/peer/{topic}", at.address);
+    let answer = http().post(url).body(body.to_vec()).send().await.unwrap();
+    (answer.status().as_u16(), answer.bytes().await.unwrap())
+}
+
+async fn at_tick_5() -> (Witness, Relayed) {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    for _ in 0..5 {
+        witness.advance(&relayed).await;
+    }
+    (witness, relayed)
+}
+
+fn follower_says(relayed: &Relayed, body: impl Into<Bytes>) {
+    let answer = LookupAnswer { status: 200, content_type: None, body: body.into() };
+    relayed.tap.follower.lock().0 = Some(answer);
+}
+
+fn history_request(from: Tick, count: u16) -> Vec<u8> {
+    encode(&(from, count, 0u16, true))
+}
+
+fn history_answer(newest: u64, records: &[&'static str]) -> Vec<u8> {
+    encode(&(Tick(newest), 1u16, Vec::from_iter(records.iter().map(|&it| Bytes::from(it)))))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_follower_lacks_or_says_of_itself_is_asked_of_the_witness() {
+    let (witness, relayed) = at_tick_5().await;
+    let (lacks, has) = (history_answer(2, &[]), history_answer(2, &["anything"]));
+    let (top, pages) =
+        (Request::Top { tick: Tick(5) }, Request::Pages { tick: None, names: vec![] });
+    let offers = encode(&Request::Ticks { keep: None });
+    for (topic, request, followers) in [
+        ("history", history_request(Tick(4), 1), lacks),
+        // The newest tick, the first that is held from 1 on, and up to which all are held.
+        ("history", history_request(Tick::MAX, 1), has.clone()),
+        ("history", history_request(Tick(1), 0), has.clone()),
+        ("history", history_request(Tick(0), 0), has),
+        ("snapshot", offers.clone(), encode(&Answer::Ticks(vec![]))),
+        ("snapshot", offers, encode(&Answer::Ticks(vec![Tick(2)]))),
+        ("snapshot", encode(&top), encode(&Answer::Gone)),
+        ("snapshot", encode(&pages), encode(&Answer::Pages(vec![Some("one".into()), None]))),
+    ] {
+        follower_says(&relayed, followers);
+        let answer = post(&relayed.serving, topic, &request).await;
+        assert_eq!(answer, post(&witness.serving, topic, &request).await, "{topic} {request:?}");
+    }
+
+    let action = witness.bustle().remove(0);
+    let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
+    follower_says(&relayed, get(&witness.serving, &fate).await.1);
+    witness.advance(&relayed).await;
+    assert!(get(&relayed.serving, &fate).await.1.contains("\"applied\""));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_follower_has_spares_the_witness() {
+    let (witness, relayed) = at_tick_5().await;
+    follower_says(&relayed, history_answer(2, &["a record"]));
+    let answer = post(&relayed.serving, "history", &history_request(Tick(2), 1)).await.1;
+    assert_eq!(answer, history_answer(5, &["a record"]), "with the relay's newest tick");
+
+    let pages = encode(&Answer::Pages(vec![Some("a page".into())]));
+    follower_says(&relayed, pages.clone());
+    let request = encode(&Request::Pages { tick: None, names: vec![] });
+    assert_eq!(post(&relayed.serving, "snapshot", &request).await.1, pages);
+
+    let fate = format!("/v1/fate/{}", hex::encode(encode(&witness.bustle().remove(0))));
+    let settled =
+        json!({ "action": "00".repeat(32), "fate": "expired", "outcome": null }).to_string();
+    follower_says(&relayed, settled.clone());
+    assert_eq!(get(&relayed.serving, &fate).await.1, settled);
+
+    for is_kept in [false, true] {
+        let index =
+            |others: &[&str]| json!({ "is_kept": is_kept, "covered": null, "others": others });
+        follower_says(&relayed, index(&["http://only.the.follower.names"]).to_string());
+        let answer: Value =
+            serde_json::from_str(&get(&relayed.serving, "/v1/index").await.1).unwrap();
+        assert_eq!(answer, index(&[]));
+    }
+    follower_says(&relayed, "hints");
+    assert_eq!(get(&relayed.serving, "/v1/index/citizens/1/5").await.1, "hints");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_known_topics_of_an_honest_length_cross_the_link() {
+    let (witness, relayed) = at_tick_5().await;
+    let unknown = post(&relayed.serving, "nothing", &[0; 100]).await;
+    assert_eq!(unknown, post(&witness.serving, "nothing", &[0; 100]).await);
+    for (topic, bytes) in [("history", 1_000), ("snapshot", 70_000), ("actions", 140_000)] {
+        let url = format!("http://{}/v1/peer/{topic}", relayed.serving.address);
+        // The relay may hang up before all is sent.
+        let answer = http().post(url).body(vec![0; bytes]).send().await;
+        assert!(answer.is_err() || answer.unwrap().status() == 413, "{topic}");
+    }
+    assert_eq!(relayed.relay.report().counters.lookups, 0);
+
+    let mut longest = witness.bustle().remove(0);
+    longest.body.verb = vec![0; hollowmere_protocol::Action::VERB_BYTES_MAX].into();
+    let batch = encode(&vec![longest; hollowmere_gateway::FORWARDED_ACTIONS_MAX]);
+    assert_eq!(post(&relayed.serving, "actions", &batch).await.0, 200);
+}

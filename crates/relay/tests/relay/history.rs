@@ -1,0 +1,151 @@
+//! What old ticks cost a relay's witness, and what players who want them can take from others.
+
+use crate::{
+    rig::{Relayed, Witness, get, http, patiently, sender, until},
+    stage::{Stage, say},
+};
+use futures::{FutureExt, future::join_all};
+use hollowmere_gateway::{Feed, Limits, Lookup, LookupAnswer, Upstream, json::SignedAction};
+use hollowmere_protocol::{Tick, encode};
+use hollowmere_relay::Phase;
+
+const CITIZENS: u32 = 40;
+
+/// The ticks below 64 are old.
+async fn aged() -> (Witness, Relayed) {
+    let mut stage = Stage::new(4, CITIZENS, 0);
+    (0..320).for_each(|_| _ = stage.advance(Vec::new()));
+    let mut witness = Witness::on(stage, Limits::default());
+    let relayed = witness.relay().await;
+    (witness, relayed)
+}
+
+/// Polls each once.
+fn begin<F: Future>(all: impl Iterator<Item = F>) -> Vec<std::pin::Pin<Box<F>>> {
+    let mut all = Vec::from_iter(all.map(Box::pin));
+    assert!(all.iter_mut().all(|it| tokio::task::unconstrained(it).now_or_never().is_none()));
+    all
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tick_is_read_once_for_all_who_wait_for_it_however_old_it_is() {
+    let (witness, relayed) = aged().await;
+    let senders = Vec::from_iter((0..CITIZENS).map(|number| sender(number, 1)));
+    for first in [1, 200] {
+        let shut = witness.backstage.history_gate.write().await;
+        let wishes = (0..CITIZENS).flat_map(|id| (0..24).map(move |at| (id, id + at)));
+        let reads = begin(wishes.map(|(id, at)| {
+            let tick = Tick(first + u64::from(at));
+            Upstream::read_past(&*relayed.relay, tick, Some(id), &senders[id as usize])
+        }));
+        drop(shut);
+        assert!(patiently(join_all(reads)).await.iter().all(Option::is_some));
+        // A few were asked for before all had come, and again if the link has ended on a busy machine.
+        let count = std::mem::take(&mut *witness.backstage.wanted.lock()).len();
+        assert!(count <= 2 * 63, "63 ticks from {first} on were read {count} times");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fate_names_its_ticks_ahead_of_historys_sweep() {
+    let (witness, relayed) = aged().await;
+    let action = witness.backstage.stage.lock().sign(1, 0, Tick(250), &say("unsent"));
+    let path = format!("/v1/fate/{}", hex::encode(encode(&action)));
+    let shut = witness.backstage.history_gate.write().await;
+    let ahead = async {
+        until(|| witness.backstage.wanted.lock().contains(&Tick(157)).then_some(())).await;
+        drop(shut);
+    };
+    let ((status, fate), ()) = tokio::join!(get(&relayed.serving, &path), ahead);
+    assert!(status == 200 && fate.contains("\"expired\""), "{status} {fate}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_does_not_answer_is_not_said_to_lack_a_tick() {
+    let (mut witness, relayed) = aged().await;
+    witness.hang_up().await;
+    relayed.until(|it| it.phase == Phase::Unlinked).await;
+    let player = sender(0, 1);
+    let read = |tick| Upstream::read_past(&*relayed.relay, Tick(tick), Some(1), &player);
+    let reads = begin([5, 200].into_iter().map(read));
+    // By then the relay has tried both.
+    assert_eq!(get(&relayed.serving, "/v1/entities/1").await.0, 503);
+    witness.dial(&relayed);
+    assert!(patiently(join_all(reads)).await.iter().all(Option::is_some));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tick_that_the_witness_lacks_comes_from_a_follower_or_is_said_to_be_lacking() {
+    let (witness, relayed) = aged().await;
+    let body = get(&witness.serving, "/v1/ticks/5/receipts/1").await.1.into();
+    {
+        let ticks = &mut witness.backstage.stage.lock().ticks;
+        ticks[5] = ticks[0].clone();
+    }
+    let player = sender(0, 1);
+    let read = || patiently(Upstream::read_past(&*relayed.relay, Tick(5), Some(1), &player));
+    assert!(read().await.is_none());
+    relayed.tap.follower.lock().0 = Some(LookupAnswer { status: 200, content_type: None, body });
+    assert!(read().await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_that_players_abandon_do_not_pile_up_at_the_witness() {
+    let (witness, relayed) = aged().await;
+    let _shut = witness.backstage.history_gate.write().await;
+    let (relay, senders) = (&*relayed.relay, Vec::from_iter((0..60).map(|it| sender(it, 1))));
+    for _ in 0..20 {
+        let read = |(tick, sender)| Upstream::read_past(relay, Tick(tick), Some(1), sender);
+        let reads = (1..).zip(&senders).map(read);
+        tokio::select! {
+            biased;
+            _ = join_all(reads) => unreachable!("history is shut"),
+            _ = relayed.relay.feed().confirm() => {}
+        }
+    }
+    let count = witness.backstage.wanted.lock().len();
+    assert!(count < 60, "{count} reads were begun");
+    witness.certify(Vec::new());
+    relayed.reaches(witness.newest()).await;
+
+    let lookup =
+        Upstream::look_up(relay, Lookup::get("/v1/ticks/100/receipts/1".into()), &senders[0]);
+    tokio::select! {
+        () = until(|| witness.backstage.wanted.lock().contains(&Tick(100)).then_some(())) => {}
+        _ = lookup => {}
+    }
+    until(|| (witness.serving.gateway.load().connections == 0).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookups_that_wait_for_history_hold_up_no_tick_action_page_or_proof() {
+    let (witness, relayed) = aged().await;
+    let _shut = witness.backstage.history_gate.write().await;
+    let senders = Vec::from_iter((0..1_200).map(|it| sender(it / 100, it as u8 % 4)));
+    let lookups = join_all(senders.iter().map(|sender| {
+        Upstream::look_up(&*relayed.relay, Lookup::get("/v1/ticks/200/receipts/1".into()), sender)
+    }));
+    let others = async {
+        until(|| (witness.backstage.wanted.lock().len() >= 192).then_some(())).await;
+        let action = witness.backstage.stage.lock().sign(1, 0, Tick(330), &say("hi"));
+        let (url, action) =
+            (format!("http://{}/v1/actions", relayed.serving.address), SignedAction::from(action));
+        // Only a link that ends on a busy machine makes these fail.
+        while http().post(&url).json(&action).send().await.unwrap().status() == 503 {}
+        witness.certify(Vec::new());
+        relayed.reaches(witness.newest()).await;
+        while get(&relayed.serving, "/v1/entities/1").await.0 != 200 {}
+        let feed = relayed.relay.feed();
+        let has_pages = async || {
+            feed.fetch(witness.newest(), &[1], &senders[0]).await;
+            feed.page_hashes(witness.newest(), 1, &senders[0]).await.map(|it| !it.is_empty())
+        };
+        while has_pages().await != Some(true) {}
+    };
+    tokio::select! {
+        biased;
+        () = tokio::time::sleep(std::time::Duration::from_secs(55)) => panic!("they waited until the lookups were given up"),
+        () = others => {}
+        _ = lookups => unreachable!("history is shut"),
+    }
+}
