@@ -16,7 +16,6 @@ use std::{net::IpAddr, time::Duration};
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(60);
 const GATEWAYS_GAP: Duration = Duration::from_secs(30);
 const OK: u16 = 200;
-const NOT_FOUND: u16 = 404;
 
 impl Relay {
     pub(super) async fn look_up(
@@ -26,8 +25,8 @@ impl Relay {
     ) -> Result<LookupAnswer, Reason> {
         let _turn = self.rooms.for_lookup(&lookup, sender).await.ok_or(Reason::Busy)?;
         self.counters.lock().lookups += 1;
-        if lookup.path.starts_with("/v1/index") {
-            return self.look_up_index(&lookup, sender.origin).await;
+        if lookup.path == "/v1/index" {
+            return self.describe_index(&lookup, sender.origin).await;
         }
         match self.settled_by_follower(&lookup).await {
             Some(answer) => Ok(answer),
@@ -58,18 +57,22 @@ impl Relay {
                 let is_settled = |fate: json::Fate| fate.fate != json::FateKind::Pending;
                 self.ask_follower(lookup).await.filter(|it| read(it).is_some_and(is_settled))
             }
-            path if path.starts_with("/v1/ticks/") => self.ask_follower(lookup).await,
+            // No witness keeps an index, and an index's hints say which ticks they cover.
+            path if path.starts_with("/v1/ticks/") || path.starts_with("/v1/index/") => {
+                self.ask_follower(lookup).await
+            }
             _ => None,
         }
     }
 
-    /// An index gives only hints, and says which ticks they cover. So a follower's is worth having if the witness keeps none.
-    async fn look_up_index(&self, lookup: &Lookup, origin: Origin) -> Result<LookupAnswer, Reason> {
+    /// The follower's index, and the others that the witness names.
+    async fn describe_index(
+        &self,
+        lookup: &Lookup,
+        origin: Origin,
+    ) -> Result<LookupAnswer, Reason> {
         let answer = self.ask_witness(lookup, origin).await?;
-        if lookup.path != "/v1/index" && answer.status == NOT_FOUND {
-            return Ok(self.ask_follower(lookup).await.unwrap_or(answer));
-        }
-        if let Some(json::Indexes { is_kept: false, others, .. }) = read(&answer)
+        if let Some(json::Indexes { others, .. }) = read(&answer)
             && let Some(followers) = self.ask_follower(lookup).await.as_ref().and_then(read)
             && let Ok(body) = serde_json::to_vec(&json::Indexes { others, ..followers })
         {
