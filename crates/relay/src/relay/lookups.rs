@@ -37,7 +37,7 @@ impl Relay {
     async fn settled_by_follower(&self, lookup: &Lookup) -> Option<LookupAnswer> {
         match &*lookup.path {
             "/v1/peer/history" => {
-                let newest = self.held().current_tick()?;
+                let newest = self.held().newest_tick()?;
                 let body = stand_in::request(&lookup.body, newest)?;
                 let answer = self.ask_follower(&Lookup { body, ..lookup.clone() }).await?;
                 Some(LookupAnswer { body: stand_in::answer(&answer.body, newest)?, ..answer })

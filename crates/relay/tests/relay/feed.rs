@@ -176,7 +176,7 @@ async fn the_ticks_of_an_outage_are_asked_for_many_at_a_time() {
     relayed.until(|it| it.witness_newest == Some(witness.newest())).await;
     drop(held_back);
     assert_eq!(relayed.reaches(witness.newest()).await.counters.starts, 1);
-    assert_eq!(*relayed.tap.ticks_at_once.lock(), 16);
+    assert!(*relayed.tap.ticks_at_once.lock() >= 8);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,6 +4,7 @@ use crate::rig::{Relayed, Witness, get, http};
 use bytes::Bytes;
 use hollowmere_gateway::{Limits, LookupAnswer, Serving};
 use hollowmere_protocol::{Tick, encode};
+use hollowmere_relay::Phase;
 use hollowmere_state::catch_up::{Answer, Request};
 use serde_json::{Value, json};
 
@@ -112,4 +113,31 @@ async fn only_known_topics_of_an_honest_length_cross_the_link() {
     longest.body.verb = vec![0; hollowmere_protocol::Action::VERB_BYTES_MAX].into();
     let batch = encode(&vec![longest; hollowmere_gateway::FORWARDED_ACTIONS_MAX]);
     assert_eq!(post(&relayed.serving, "actions", &batch).await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn in_a_halt_every_route_answers_as_at_the_witness() {
+    let (witness, relayed) = at_tick_5().await;
+    let fate = |action| format!("/v1/fate/{}", hex::encode(encode(&action)));
+    let settled = fate(witness.bustle().remove(0));
+    witness.advance(&relayed).await;
+    let pending = fate(witness.bustle().remove(0));
+    let past = [&*settled, "/v1/ticks/6", "/v1/ticks/2/receipts/1", "/v1/handovers", "/v1/index"];
+    let present =
+        [&*pending, "/v1/ticks/newest", "/v1/ticks/7", "/v1/entities/1", "/v1/scenes/1/1"];
+    let unready = LookupAnswer { status: 503, content_type: None, body: "not ready".into() };
+
+    *witness.backstage.is_halting.lock() = true;
+    for (has_lease, phase) in [(true, Phase::Serving), (false, Phase::Waiting)] {
+        *witness.backstage.has_lease.lock() = has_lease;
+        relayed.until(|it| it.phase == phase).await;
+        for follower in [None, Some(unready.clone())] {
+            relayed.tap.follower.lock().0 = follower;
+            for path in past.iter().chain(&present) {
+                let answer = get(&relayed.serving, path).await;
+                assert_eq!(answer, get(&witness.serving, path).await, "{path}");
+                assert_eq!(answer.0, if past.contains(path) { 200 } else { 503 }, "{path}");
+            }
+        }
+    }
 }
