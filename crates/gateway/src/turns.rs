@@ -15,12 +15,13 @@ type Asker = (u64, Option<u64>);
 
 /// Lasts until it is dropped.
 pub type Turn = [OwnedSemaphorePermit; 2];
+type SharedTurn = OnceCell<Turn>;
 
 #[derive(Default)]
 pub struct Turns<const PER_ADDRESS: usize = 4, const PER_NETWORK: usize = 8> {
     askers: Mutex<HashMap<Asker, Arc<Semaphore>>>,
     /// By address and purpose.
-    shared: Mutex<HashMap<(u64, u64), Weak<OnceCell<Turn>>>>,
+    shared: Mutex<HashMap<(u64, u64), Weak<SharedTurn>>>,
 }
 
 impl<const PER_ADDRESS: usize, const PER_NETWORK: usize> Turns<PER_ADDRESS, PER_NETWORK> {
@@ -38,7 +39,7 @@ impl<const PER_ADDRESS: usize, const PER_NETWORK: usize> Turns<PER_ADDRESS, PER_
 
     /// All who wait at one address for the same purpose get one turn together, which lasts until each has dropped it.
     /// Nobody joins a turn that has begun, or it might never end.
-    pub async fn take_together(&self, origin: Origin, purpose: u64) -> Arc<OnceCell<Turn>> {
+    pub async fn take_together(&self, origin: Origin, purpose: u64) -> Arc<SharedTurn> {
         let turn = {
             let mut shared = self.shared.lock();
             let shared = tidy(&mut shared, |it| it.strong_count() > 0);

@@ -14,7 +14,7 @@ const CITIZENS: u32 = 40;
 /// The ticks below 64 are old.
 async fn aged() -> (Witness, Relayed) {
     let mut stage = Stage::new(4, CITIZENS, 0);
-    (0..320).for_each(|_| _ = stage.advance(Vec::new()));
+    (0..320).for_each(|_| stage.advance(Vec::new()));
     let mut witness = Witness::on(stage, Limits::default());
     let relayed = witness.relay().await;
     (witness, relayed)
