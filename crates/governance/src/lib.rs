@@ -7,6 +7,7 @@
 
 pub mod amendment;
 mod ballot;
+pub mod builds;
 pub mod chunks;
 pub mod clock;
 pub mod cold_keys;

@@ -7,7 +7,8 @@
 //! The gate needs no knowledge of the upgrade. A build that lacks it still computes the tick that opens
 //! it, and then stops. No such build gets a seat, since a consent's sequence number tells its build.
 //!
-//! A pledge outlives its process, so a quorum that has gone back to older builds and older logs can certify
+//! A pledge outlives its process, so the others [withhold theirs](crate::builds) beside a seat that has gone back.
+//! A quorum that goes back to older builds and older logs after the last pledge can still certify
 //! that tick without the record. The certificate then decides: see `Executed::following` in the state's crate.
 
 use crate::{Records, RecordsMut, election, pledges::Statements, records::TAG};
@@ -75,12 +76,19 @@ pub fn record_with_next(record: Option<&[u8]>, first_tick: Tick) -> Vec<u8> {
 
 /// The seats of `tick` that have not pledged to the world's next upgrade.
 pub fn awaited_seats(records: &impl Records, tick: Tick, founding: &Founding) -> Vec<WitnessId> {
-    let next = Upgrades::of(records).newest.next();
-    let has_pledged = |seat| {
-        let pledge = Statements::read(records, seat, tick, founding).pledge;
-        pledge.is_some_and(|pledge| pledge.value.is_to(next))
-    };
-    founding.committees.at(tick).witness_ids().filter(|&seat| !has_pledged(seat)).collect()
+    let is_awaited = |&seat: &WitnessId| pledged_in(records, seat, tick, founding).is_none();
+    founding.committees.at(tick).witness_ids().filter(is_awaited).collect()
+}
+
+/// The tick that recorded the seat's pledge, if that is one to the world's next upgrade.
+pub(crate) fn pledged_in(
+    records: &impl Records,
+    seat: WitnessId,
+    tick: Tick,
+    founding: &Founding,
+) -> Option<Tick> {
+    let pledge = Statements::read(records, seat, tick, founding).pledge?;
+    pledge.value.is_to(Upgrades::of(records).newest.next()).then_some(pledge.tick)
 }
 
 /// Opens the gate at the end of `tick` if it is due. While a change of seats is waiting, its newcomers'

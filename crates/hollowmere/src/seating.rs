@@ -1,6 +1,7 @@
 //! The seats and the slots in an operator's words. Others' text is escaped, since it goes to a terminal.
 
 use hollowmere_governance::{
+    builds::{Builds, Readiness},
     cold_keys::Custody,
     election::{self, Obstacle},
     motion::{Candidate, Motion},
@@ -66,22 +67,36 @@ pub fn lines(world: Option<&World>, founding: &Founding, tick: Tick) -> Vec<Stri
         nominee(&equal[0], equal.len())
             + "; these votes are of version 0.1.0, and add up with no others"
     }));
-    lines.extend(next_upgrade(world, founding, tick));
     lines
 }
 
-/// What the world's next upgrade waits for, if this build or any seat's has it.
-fn next_upgrade(world: &World, founding: &Founding, tick: Tick) -> Option<String> {
+/// What the world's next upgrade waits for, if this build or any seat's has it. A follower has no `builds`.
+pub fn next_upgrade(
+    world: &World,
+    builds: Option<&Builds>,
+    founding: &Founding,
+    tick: Tick,
+) -> Option<String> {
     let (next, committee) = (Upgrades::of(world).newest.next(), founding.committees.at(tick));
     let awaited = upgrades::awaited_seats(world, tick, founding);
     (next <= Upgrade::NEWEST || awaited.len() < committee.size()).then_some(())?;
-    let until = match awaited[..] {
-        [] if committee.next().is_some() => "the seats have changed".into(),
-        [] => "every seat runs a build that has it".into(),
-        _ => format!("these seats have upgraded, or are gone: {}", names(awaited, committee)),
+    let all = builds.map(|it| it.readiness(world, tick, founding)).unwrap_or_default();
+    let those = |kinds: &[Readiness]| {
+        Vec::from_iter((0..).zip(&all).filter(|it| kinds.contains(it.1)).map(|it| it.0))
     };
-    let lack = if next > Upgrade::NEWEST { "; this build lacks it" } else { "" };
-    Some(format!("coming   {next} waits until {until}{lack}"))
+    let (older, gone_back) =
+        (those(&[Readiness::Awaited, Readiness::GoneBack]), those(&[Readiness::GoneBack]));
+    let until = match (&older[..], &awaited[..]) {
+        ([], []) if committee.next().is_some() => "the seats have changed".into(),
+        ([], []) => "every seat runs a build that has it".into(),
+        ([], _) => format!("these seats have pledged, or are gone: {}", names(awaited, committee)),
+        _ => format!("these seats have upgraded, or are gone: {}", names(older, committee)),
+    };
+    let mut line = format!("coming   {next} waits until {until}");
+    if !gone_back.is_empty() {
+        line += &format!("; these went back to an older build: {}", names(gone_back, committee));
+    }
+    Some(line + if next > Upgrade::NEWEST { "; this build lacks it" } else { "" })
 }
 
 /// What a motion waits for, beside a quorum's votes and its candidates.

@@ -11,6 +11,10 @@ use hollowmere_testing::first_world;
 
 /// Whoever starts after the first second has the next build. Insists that every promise is kept.
 fn play(for_s: u32, faults: &[String], is_newly_founded: bool) -> Played {
+    play_with(for_s, faults, &format!("is_newly_founded = {is_newly_founded}"))
+}
+
+fn play_with(for_s: u32, faults: &[String], settings: &str) -> Played {
     let faults = faults.join(", ");
     let workload = format!(
         "name = 'upgrades'\nseed = 1
@@ -22,7 +26,7 @@ fn play(for_s: u32, faults: &[String], is_newly_founded: bool) -> Played {
         sharing_nothing = 1
         ends_in_blackout = false
         next_build_from_s = 1
-        is_newly_founded = {is_newly_founded}"
+        {settings}"
     );
     let workload: Workload = workload.parse().unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
@@ -65,6 +69,16 @@ fn an_upgrade_begins_soon_after_the_last_seat_has_it_and_older_builds_then_stop(
         let at_s = stops_at_s(&play(55, &restarts, is_newly_founded));
         assert!(matches!(at_s, Some(33..48)), "{at_s:?}");
     }
+}
+
+#[test]
+fn an_upgrade_waits_for_seats_that_have_pledged_and_gone_back() {
+    let turns = (0..).zip([0, 1, 0, 1, 2, 3, 0, 1]);
+    let restarts = Vec::from_iter(turns.map(|(turn, id)| restart(12 + 10 * turn, id)));
+    // In their second turns, seats 0 and 1 return to this build.
+    let played = play_with(105, &restarts, "is_newly_founded = true\nlast_build_in_s = [30, 50]");
+    let at_s = stops_at_s(&played);
+    assert!(matches!(at_s, Some(83..98)), "{at_s:?}");
 }
 
 #[test]

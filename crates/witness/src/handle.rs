@@ -9,6 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use hollowmere_governance::builds::Builds;
 use hollowmere_history::{History, TickReceipts};
 use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
@@ -122,6 +123,8 @@ pub struct Handle {
     pub(crate) key: Option<PublicKey>,
     /// See [`crate::Config::build`].
     pub(crate) build: Upgrade,
+    /// `None` for a follower.
+    pub(crate) builds: Option<Arc<Mutex<Builds>>>,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
     pub(crate) lease: watch::Receiver<Lease>,
     pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,

@@ -2,12 +2,15 @@
 
 use crate::{Handle, PhaseLabel, SavedTick};
 use hollowmere_governance::{
+    builds::Builds,
     election::{self, Consent},
     pledges::{self, Statement, Statements, pledger_id},
     upgrades::{self, Upgrades},
 };
 use hollowmere_protocol::{
-    CheckedAction, EntityId, HANDOVER_ID, Tick, Upgrade, WitnessId, keys::SecretKey, pledge::Pledge,
+    CheckedAction, EntityId, HANDOVER_ID, Tick, Upgrade, WitnessId,
+    keys::{PublicKey, SecretKey},
+    pledge::Pledge,
 };
 use hollowmere_state::World;
 use std::convert::Infallible;
@@ -21,12 +24,18 @@ const LIFE_TICKS: u64 = 2 * AGAIN_TICKS;
 type Word = (EntityId, u64, Vec<u8>);
 
 impl Handle {
-    /// Pledges to the world's next [upgrade](upgrades) if this build has it. Consents to an elected removal
-    /// that leaves this seat, for as long as the witness signs. Beats while a delay of recovery is running.
-    pub async fn speak_for_seat(&self, key: &SecretKey) -> Infallible {
+    /// Pledges to the world's next [upgrade](upgrades) if this build has it and [`Builds`] allows it. Consents to an elected
+    /// removal that leaves this seat, for as long as the witness signs. Beats while a delay of recovery is running.
+    /// `links` gives what [`Self::builds_with`] takes.
+    pub async fn speak_for_seat(
+        &self,
+        key: &SecretKey,
+        links: impl Fn() -> Vec<(PublicKey, Upgrade)>,
+    ) -> Infallible {
         let (mut recent, mut again_at, mut beat_at) = (self.watch(), Tick(0), Tick(0));
         while recent.changed().await.is_ok() {
             self.beat(key, &mut beat_at);
+            self.builds_with(&links());
             let newest = recent.borrow_and_update().newest_if_current().cloned();
             if let Some(newest) = newest.filter(|it| again_at <= it.certified.tick())
                 && let expiry = newest.certified.tick() + LIFE_TICKS
@@ -47,6 +56,20 @@ impl Handle {
         std::future::pending().await
     }
 
+    /// Takes note of the present links, and returns all that this witness has seen of builds. `None` for a follower.
+    pub fn builds_with(&self, links: &[(PublicKey, Upgrade)]) -> Option<Builds> {
+        let tick = self.recent().newest().map_or(Tick(0), |it| it.certified.tick());
+        let mut builds = self.builds.as_ref()?.lock();
+        builds.handle_links(links, tick);
+        Some(builds.clone())
+    }
+
+    /// The upgrade that this seat's pledges should name after `world`.
+    pub(crate) fn to_pledge(&self, world: &World) -> Upgrade {
+        let (builds, tick) = (self.builds.as_ref(), world.tick().next());
+        builds.map_or(Upgrade::NONE, |it| it.lock().to_pledge(world, tick, &self.founding))
+    }
+
     fn word(&self, key: &SecretKey, newest: &SavedTick, expiry: Tick) -> Option<Word> {
         let (world, tick) = (&newest.world, newest.certified.tick().next());
         let seat = self.founding.committees.at(tick).witness_with(&key.public())?;
@@ -60,8 +83,10 @@ impl Handle {
         let awaited = upgrades::awaited_seats(world, tick, &self.founding);
         // Older builds have certified the tick that opens the gate, and only another word brings it again.
         let is_overdue = awaited.is_empty() && self.founding.committees.at(tick).next().is_none();
-        (awaited.contains(&seat) || is_overdue).then(|| {
-            let pledge = Pledge { nonce: Pledge::nonce_from(next, 0), ..Pledge::default() };
+        let (named, has_pledged) = (self.to_pledge(world), !awaited.contains(&seat));
+        let is_due = if named == next { !has_pledged || is_overdue } else { has_pledged };
+        is_due.then(|| {
+            let pledge = Pledge { nonce: Pledge::nonce_from(named, 0), ..Pledge::default() };
             let last = Statements::read(world, seat, tick, &self.founding).pledge;
             let sequence = last.map_or(0, |last| last.sequence + 1);
             (pledger_id(seat), sequence, Statement::Pledge(pledge).verb())

@@ -10,7 +10,6 @@ use hollowmere_governance::{
     cold_keys::Custody,
     next_sequence,
     pledges::{self, Statement, Statements, pledger_id},
-    upgrades::Upgrades,
 };
 use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
 use hollowmere_host::Leisure;
@@ -133,8 +132,7 @@ impl Seat for Sharer<'_> {
     }
 
     fn upgrade(&self) -> Upgrade {
-        let upgrades = self.handle.recent().newest().map(|it| Upgrades::of(&it.world));
-        upgrades.unwrap_or_default().to_pledge(self.handle.build)
+        self.handle.recent().newest().map_or(Upgrade::NONE, |it| self.handle.to_pledge(&it.world))
     }
 
     fn pledge(&self, seat: WitnessId, tick: Tick, sequence: u64, pledge: Pledge) {

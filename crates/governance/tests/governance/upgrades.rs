@@ -2,6 +2,7 @@
 
 use super::{Story, motions::replace, newcomer};
 use hollowmere_governance::{
+    builds::{Builds, Readiness::*},
     election::Consent,
     pledges::Statement,
     upgrades::{UPGRADES_ID, Upgrades, first_ticks},
@@ -51,4 +52,30 @@ fn a_newcomer_whose_build_lacks_an_upgrade_gets_no_seat_once_the_world_has_it() 
 fn a_seat_names_the_next_upgrade_only_if_its_build_has_it() {
     let world = Upgrades { newest: SECOND, since: Tick(1) };
     assert_eq!([2, 3, 9].map(|build| world.to_pledge(Upgrade(build)).0), [2, 3, 3]);
+}
+
+#[test]
+fn a_seat_pledges_only_while_it_sees_a_quorum_and_knows_of_no_seat_that_went_back() {
+    let (mut story, first) = (Story::founded(4, Origin::New), Upgrade::CORRECTED_COUNTING);
+    let keys = Vec::from_iter(story.committee.founding.witnesses.iter().map(|it| it.ed25519));
+    let mut builds = Builds::new(keys[3], SECOND);
+    let mut sees = |story: &Story, links: &[(usize, Upgrade)]| {
+        let (tick, founding) = (story.header.tick, &story.committee.founding);
+        builds.handle_links(&Vec::from_iter(links.iter().map(|&(at, it)| (keys[at], it))), tick);
+        let all = builds.readiness(&story.world, tick.next(), founding);
+        (builds.to_pledge(&story.world, tick.next(), founding), all[0], all[3])
+    };
+    assert_eq!(sees(&story, &[(1, first)]), (first, Awaited, Withholding));
+    assert_eq!(sees(&story, &[(0, first), (1, first)]), (SECOND, Awaited, Withholding));
+
+    // A seat that has pledged since it was last seen holds nothing up, and nor do lost links.
+    story.pledge_to(0..1, 0, SECOND);
+    story.pledge_to(3..4, 0, SECOND);
+    assert_eq!(sees(&story, &[]), (SECOND, Pledged, Pledged));
+
+    let others = [(1, SECOND), (2, SECOND)];
+    assert_eq!(sees(&story, &[(0, first), others[0], others[1]]), (first, GoneBack, Pledged));
+    story.idle_until(story.header.tick + 2);
+    assert_eq!(sees(&story, &others), (first, GoneBack, Pledged));
+    assert_eq!(sees(&story, &[(0, SECOND)]), (SECOND, Pledged, Pledged));
 }

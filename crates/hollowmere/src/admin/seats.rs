@@ -78,7 +78,11 @@ impl Admin {
         let sharer = world.zip(key).filter(|_| self.config.share_history);
         let idle =
             sharer.and_then(|(world, key)| seating::idle_setting(world, founding, tick, &key));
-        seating::lines(world, founding, tick).into_iter().chain(idle).collect()
+        let links = self.ties.network.as_ref().map(|network| network.shared_upgrades());
+        let builds = links.and_then(|links| self.handle.builds_with(&links));
+        let upgrade =
+            world.and_then(|it| seating::next_upgrade(it, builds.as_ref(), founding, tick));
+        seating::lines(world, founding, tick).into_iter().chain(upgrade).chain(idle).collect()
     }
 
     /// How many seconds ago two processes last showed this witness's key.

@@ -180,9 +180,21 @@ impl Links {
     }
 
     fn is_outdated(&self, link: &Link) -> bool {
-        let Some(version) = tls::version_of(&link.connection) else { return false };
-        let both_have = self.setup.versions.iter().skip_while(|&&own| own != version).count();
-        both_have < usize::from(self.upgrade.0)
+        self.shared_upgrade(link).is_some_and(|both_have| both_have < self.upgrade)
+    }
+
+    /// The newest that both ends have, once they have agreed on a version.
+    fn shared_upgrade(&self, link: &Link) -> Option<Upgrade> {
+        let version = tls::version_of(&link.connection)?;
+        Some(Upgrade(self.setup.versions.iter().skip_while(|&&own| own != version).count() as u8))
+    }
+
+    /// Each peer that has a link, and the newest upgrade that both its build and this one have.
+    pub fn shared_upgrades(&self) -> Vec<(PublicKey, Upgrade)> {
+        let upgrades = self.roster.peers.iter().filter_map(|(&key, peer)| {
+            Some((key, self.shared_upgrade(&self.table[peer.contact.chosen?.0])?))
+        });
+        upgrades.collect()
     }
 
     /// The handshake has ended, so the other end has proved a key.

@@ -48,6 +48,7 @@ pub struct Network {
     waker: Waker,
     favored: Mutex<Option<WitnessId>>,
     upgrade: Mutex<Upgrade>,
+    shared_upgrades: Mutex<Vec<(PublicKey, Upgrade)>>,
     reports: Mutex<Vec<LinkReport>>,
     backlogs: Mutex<Vec<(Epoch, WitnessId, Backlog)>>,
     uplink: Uplink,
@@ -67,6 +68,11 @@ impl Network {
     /// See [`Links::handle_upgrade`].
     pub fn handle_upgrade(&self, upgrade: Upgrade) {
         *self.upgrade.lock() = upgrade;
+    }
+
+    /// See [`Links::shared_upgrades`].
+    pub fn shared_upgrades(&self) -> Vec<(PublicKey, Upgrade)> {
+        self.shared_upgrades.lock().clone()
     }
 
     pub fn reports(&self) -> Vec<LinkReport> {
@@ -101,11 +107,19 @@ pub fn connect(
     sockets.register(poll.registry())?;
     let (messages, handed) = mpsc::sync_channel(HANDED_MAX);
     let waker = Waker::new(poll.registry(), WAKER)?;
-    let (favored, upgrade, reports, backlogs) = Default::default();
+    let (favored, upgrade, shared_upgrades, reports, backlogs) = Default::default();
     let links = Links::new(setup, wire, &mut rand::rng(), Instant::now());
     let uplink = links.uplink.clone();
-    let network =
-        Arc::new(Network { messages, waker, favored, upgrade, reports, backlogs, uplink });
+    let network = Arc::new(Network {
+        messages,
+        waker,
+        favored,
+        upgrade,
+        shared_upgrades,
+        reports,
+        backlogs,
+        uplink,
+    });
     let seat_count = links.seat_count();
     let driver =
         Driver { links, sockets, seat_count, poll, handed, network: Arc::downgrade(&network) };
@@ -152,6 +166,7 @@ impl Driver {
                 && let Some(network) = self.network.upgrade()
             {
                 *network.reports.lock() = self.links.reports();
+                *network.shared_upgrades.lock() = self.links.shared_upgrades();
                 report_at = now + REPORT_EVERY;
                 let wanted = self.links.seat_count();
                 if wanted > self.seat_count && self.sockets.grow_to(wanted).is_ok() {
