@@ -1,24 +1,31 @@
-//! A call auction: at the end of a tick, all of a good that changes hands does so at one price.
+//! Carries out a book's cancellations and its [auction](crate::auction), at the end of a tick.
 //!
-//! Better limits are filled first, and at one limit older pools before newer ones, and those before
-//! this tick's orders. Equals share in proportion to their amounts. Shares are rounded by lot, so
-//! that each one's expectation is exact: neither an order's place in the tick nor splitting it counts.
+//! A clearing that fails is undone, and the actions that waited for it are not. So all goods move here.
 //!
 //! The cost does not depend on how many orders wait, because their owners' records are not touched:
 //! each collects with an action of its own. A trade or a cancellation rewrites one citizen and at
 //! most one pool, and a pool is filled to the end only once, which the trade that opened it pays for.
+//! That trade's fuel is long gone, so one clearing fills only as many pools as its own budget surely covers.
 
 use crate::{
     Book, Citizen, Failure, Level, NO_POOL, Order, Outcome, Params, Pool, Record, Side, Spare,
+    VERSION_SAFE_STAKES,
+    auction::{Tier, cross, part, tiers},
     founding::Chance,
 };
 use alloc::vec::Vec;
 use core::mem::take;
-use hollowmere_game::{IDS_MAX, Ledger, Waiting};
+use hollowmere_game::{Entity, IDS_MAX, Ledger, Waiting};
 use hollowmere_social::Directory;
+
+/// A clearing fills at most so many pools, and [`POOLS_PER_ACTION`] more for each action that waits for it. That
+/// fits the least budget of a settlement, which is that of a full tick at the lowest cap, with every book in it.
+const POOLS_BASE: usize = 49;
+const POOLS_PER_ACTION: usize = 1;
 
 pub(crate) struct Clearing<'a> {
     pub params: &'a Params,
+    pub version: u32,
     pub ledger: &'a mut dyn Ledger,
     pub chance: Chance,
     /// They are the highest ids, and no pool may have one.
@@ -28,32 +35,26 @@ pub(crate) struct Clearing<'a> {
 }
 
 /// An order of this tick, and the outcome to complete for it.
-struct Entry<'a> {
+pub(crate) struct Entry<'a> {
     citizen: u32,
     /// Once it is filled, its amount and pool are those of what waits.
-    order: Order,
+    pub order: Order,
     /// The part of it that does not wait.
     closed: Pool,
     outcome: &'a mut Vec<u8>,
 }
 
 impl Entry<'_> {
-    fn complete_outcome(&mut self) {
+    /// The order as it was before the auction.
+    fn as_sent(&self) -> Order {
+        Order { amount: self.order.amount.saturating_add(self.closed.amount as u32), ..self.order }
+    }
+
+    fn traded(&self) -> Outcome {
         let Pool { side, good, price, filled, coins, .. } = self.closed;
         let (filled, resting, order) = (filled as u32, self.order.amount, self.order.number);
         Outcome::Traded { side, good, price, filled, coins, resting, order }
-            .encode_over(self.outcome);
     }
-}
-
-/// All that has one rank in the auction.
-struct Tier<'a, 'b> {
-    price: u32,
-    amount: u64,
-    filled: u64,
-    /// A level of the book, or else this tick's orders at that price.
-    level: Option<Level>,
-    entries: &'a mut [Entry<'b>],
 }
 
 impl Clearing<'_> {
@@ -63,14 +64,17 @@ impl Clearing<'_> {
             Some(Record::Book(book)) => Some(book),
             _ => None,
         };
-        let (mut buys, mut sells) = (Vec::new(), Vec::new());
+        let pools_max = match self.takes_stakes() {
+            true => POOLS_BASE.saturating_add(waiting.len().saturating_mul(POOLS_PER_ACTION)),
+            false => usize::MAX,
+        };
+        let mut entries = Vec::with_capacity(waiting.len());
         for Waiting { call, outcome, .. } in waiting {
             let citizen = call.citizen;
             match Outcome::decode(outcome) {
                 Some(Outcome::Traded { side, good, price, resting: amount, order, .. }) => {
                     book.get_or_insert_with(|| Book::new(good));
                     let order = Order { number: order, side, good, price, amount, pool: NO_POOL };
-                    let entries = if side == Side::Buy { &mut buys } else { &mut sells };
                     let closed = Pool { side, good, price, amount: 0, filled: 0, coins: 0 };
                     entries.push(Entry { citizen, order, closed, outcome });
                 }
@@ -84,25 +88,63 @@ impl Clearing<'_> {
         }
         let Some(mut book) = book else { return };
 
-        let mut bids = tiers(Side::Buy, take(&mut book.bids), &mut buys);
-        let mut asks = tiers(Side::Sell, take(&mut book.asks), &mut sells);
-        book.last_price = cross(&mut bids, &mut asks).unwrap_or(book.last_price);
+        if self.takes_stakes() {
+            entries.sort_by_key(|it| it.citizen);
+            for (count, own) in (1u32..).zip(entries.chunk_by_mut(|a, b| a.citizen == b.citizen)) {
+                self.check(own);
+                // A module keeps all that it has read until its next write. The book is written again below.
+                if count.is_multiple_of(8) {
+                    self.ledger.set_entity(id, &Entity::default());
+                }
+            }
+            entries.retain(|it| it.order.amount > 0);
+        }
+
+        let [mut bids, mut asks] =
+            tiers([take(&mut book.bids), take(&mut book.asks)], &mut entries);
+        book.last_price = cross(&mut bids, &mut asks, pools_max).unwrap_or(book.last_price);
         book.bids = self.fill(bids, book.last_price);
         book.asks = self.fill(asks, book.last_price);
         Record::Book(book).write(id, self.ledger);
-        buys.iter_mut().chain(&mut sells).for_each(Entry::complete_outcome);
+        entries.iter_mut().for_each(|entry| entry.traded().encode_over(entry.outcome));
 
         // By rising id, each trader is written once, and the records are read in the order in which they lie.
-        let mut entries = buys;
-        entries.append(&mut sells);
         entries.sort_by_key(|it| it.citizen);
         entries.chunk_by_mut(|a, b| a.citizen == b.citizen).for_each(|own| self.pay(own));
+    }
+
+    fn takes_stakes(&self) -> bool {
+        self.version >= VERSION_SAFE_STAKES
+    }
+
+    /// Places one citizen's orders on a copy of its record, and so numbers them. An order that the
+    /// citizen can no longer place fails, and is left without an amount.
+    fn check(&self, own: &mut [Entry]) {
+        let mut copy = own.first().and_then(|it| Citizen::read(it.citizen, self.ledger));
+        for Entry { order, outcome, .. } in own {
+            match copy.as_mut().map_or(Err(Failure::NoSuchTarget), |it| it.place(*order)) {
+                Ok(number) => order.number = number,
+                Err(failure) => {
+                    Outcome::Failed(failure).encode_over(outcome);
+                    order.amount = 0;
+                }
+            }
+        }
     }
 
     /// Gives one citizen what its orders of this tick came to.
     fn pay(&mut self, own: &mut [Entry]) {
         let Some(&Entry { citizen: id, .. }) = own.first() else { return };
+        let (takes_stakes, version) = (self.takes_stakes(), self.version);
         let paid = Citizen::update(id, self.ledger, |citizen, _| {
+            if takes_stakes {
+                own.sort_by_key(|it| it.order.number.wrapping_sub(citizen.dealings.next_order));
+                for entry in &*own {
+                    let placed = citizen.place(entry.as_sent());
+                    assert!(placed == Ok(entry.order.number), "the record is as it was checked");
+                    citizen.career.note(&entry.traded(), version);
+                }
+            }
             for Entry { order, closed, .. } in &*own {
                 citizen.bag.add_all(closed.holds());
                 citizen.dealings.orders.retain_mut(|kept| {
@@ -126,9 +168,12 @@ impl Clearing<'_> {
             let orders = &mut citizen.dealings.orders;
             let place = orders.iter().position(|order| order.number == number);
             let order = orders.remove(place.ok_or(Failure::NoSuchOrder)?);
-            let pool = read_pool(ledger, order.pool).ok_or(Failure::NoSuchOrder)?;
-
             let Order { side, good, price, amount, .. } = order;
+            let pool = match order.pool {
+                NO_POOL => Pool { side, good, price, amount: amount.into(), filled: 0, coins: 0 },
+                id => read_pool(ledger, id).ok_or(Failure::NoSuchOrder)?,
+            };
+
             let filled = part(amount.into(), pool.filled, pool.amount, chance.next());
             let coins = part(filled, pool.coins, pool.filled, chance.next());
             let share = Pool { amount: amount.into(), filled, coins, ..pool };
@@ -138,18 +183,24 @@ impl Clearing<'_> {
             Ok(Outcome::Cancelled { side, good, price, filled, coins, returned, order: number })
         })?;
         let (pool_id, mut pool, share) = closed.ok_or(Failure::NoSuchOrder)?;
+        if pool_id == NO_POOL {
+            return Ok(outcome);
+        }
 
         pool.amount = pool.amount.saturating_sub(share.amount);
         pool.filled = pool.filled.saturating_sub(share.filled);
         pool.coins = pool.coins.saturating_sub(share.coins);
         let levels = if pool.side == Side::Buy { &mut book.bids } else { &mut book.asks };
-        if let Some(level) = levels.iter_mut().find(|level| level.price == pool.price) {
+        let found = levels.iter_mut().enumerate().find(|(_, level)| level.price == pool.price);
+        if let Some((place, level)) = found {
             level.open = level.open.saturating_sub(share.open());
             if pool.open() == 0 {
                 level.drop_pool(pool_id);
             }
+            if level.open == 0 {
+                levels.remove(place);
+            }
         }
-        levels.retain(|level| level.open > 0);
         match pool.amount {
             0 => self.free(pool_id),
             _ => Record::Pool(pool).write(pool_id, self.ledger),
@@ -198,8 +249,9 @@ impl Clearing<'_> {
             return level;
         };
         let empty = Pool { side, good, price: tier.price, amount: 0, filled: 0, coins: 0 };
-        let rest = tier.amount.saturating_sub(tier.filled);
-        let pool = (rest > 0).then(|| self.join(&mut level, empty, rest)).flatten();
+        let rest = tier.open();
+        let pool =
+            (rest > 0 && tier.may_wait).then(|| self.join(&mut level, empty, rest)).flatten();
 
         // One lot for all, applied to running sums, makes the shares add up.
         let (lot, mut sum, mut given) = (self.chance.next(), 0u64, 0);
@@ -283,63 +335,4 @@ fn read_pool(ledger: &dyn Ledger, id: u32) -> Option<Pool> {
         Record::Pool(pool) => Some(pool),
         _ => None,
     }
-}
-
-/// One side of the auction, in the order in which it is filled.
-fn tiers<'a, 'b>(side: Side, levels: Vec<Level>, new: &'a mut [Entry<'b>]) -> Vec<Tier<'a, 'b>> {
-    let rank = |price: u32| if side == Side::Buy { !price } else { price };
-    new.sort_by_key(|entry| rank(entry.order.price));
-    let old = levels.into_iter().map(|level| {
-        let (price, amount) = (level.price, level.open);
-        Tier { price, amount, filled: 0, level: Some(level), entries: &mut [] }
-    });
-    let new = new.chunk_by_mut(|a, b| a.order.price == b.order.price).map(|entries| {
-        let price = entries.first().map_or(0, |entry| entry.order.price);
-        let amount = entries.iter().map(|entry| u64::from(entry.order.amount)).sum();
-        Tier { price, amount, filled: 0, level: None, entries }
-    });
-    let mut tiers = Vec::from_iter(old.chain(new));
-    tiers.sort_by_key(|tier| rank(tier.price));
-    tiers
-}
-
-/// Matches as much as the limits allow, and returns the price if that is anything.
-fn cross(bids: &mut [Tier], asks: &mut [Tier]) -> Option<u32> {
-    let (mut buyers, mut sellers) = (bids.iter_mut().peekable(), asks.iter_mut().peekable());
-    let mut last = None;
-    while let (Some(bid), Some(ask)) = (buyers.peek_mut(), sellers.peek_mut())
-        && bid.price >= ask.price
-    {
-        let amount = bid.open().min(ask.open());
-        bid.filled = bid.filled.saturating_add(amount);
-        ask.filled = ask.filled.saturating_add(amount);
-        last = Some((ask.price, bid.price));
-        buyers.next_if(|bid| bid.open() == 0);
-        sellers.next_if(|ask| ask.open() == 0);
-    }
-
-    // In this range all who trade are within their limits, and nobody with a better one is left out.
-    let (low, high) = last?;
-    let low = buyers.peek().map_or(low, |bid| low.max(bid.price));
-    let high = sellers.peek().map_or(high, |ask| high.min(ask.price));
-    // Within it, whoever takes what the book showed pays no more than the book asked.
-    let has_waited = |tiers: &[Tier]| tiers.iter().any(|it| it.level.is_some() && it.filled > 0);
-    Some(match (has_waited(bids), has_waited(asks)) {
-        (_, true) => low,
-        (true, _) => high,
-        _ => low.midpoint(high),
-    })
-}
-
-impl Tier<'_, '_> {
-    fn open(&self) -> u64 {
-        self.amount.saturating_sub(self.filled)
-    }
-}
-
-/// `amount * numerator / denominator`, rounded up with the probability of its fraction.
-fn part(amount: u64, numerator: u64, denominator: u64, lot: u64) -> u64 {
-    let product = |a: u64, b: u64| u128::from(a).saturating_mul(b.into());
-    let sum = product(amount, numerator).saturating_add(product(lot, denominator) >> 64);
-    sum.checked_div(denominator.into()).unwrap_or(0) as u64
 }

@@ -1,7 +1,7 @@
 //! What may pass between citizens, and how it does so face to face.
 //!
 //! Joining is free, so a newcomer's gift is bound to it: it can be used, but can never reach another
-//! citizen or pay for land. [`Citizen::part_with`] is the only way by which goods do either.
+//! citizen or pay for land. Goods do either only if [`Citizen::can_part_with`] lets them.
 //!
 //! An offer is part of its maker's record, and those nearby see it. Nothing reaches the other
 //! citizen's record until that one accepts, and it does so by repeating the terms.
@@ -58,7 +58,7 @@ impl Citizen {
         self.bag[good].saturating_sub(self.dealings.bound[good])
     }
 
-    fn can_part_with(&self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
+    pub(crate) fn can_part_with(&self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
         require(self.bag.has_all(amounts), Failure::NotEnough)?;
         require(amounts.iter().all(|&(good, amount)| self.spare(good) >= amount), Failure::Bound)
     }

@@ -1,7 +1,8 @@
 //! Hollowmere as the engine sees it.
 
 use crate::{
-    Citizen, Failure, Outcome, Page, Params, Record, Sight, VERSION_SOCIAL, Verb,
+    Citizen, Failure, Outcome, Page, Params, Record, Sight, VERSION_SAFE_STAKES, VERSION_SOCIAL,
+    Verb,
     clearing::Clearing,
     fields::Fields,
     first_page, first_record,
@@ -21,8 +22,8 @@ use serde_json::{json, to_value};
 pub const VERSION_NATIVE: u32 = 3;
 
 /// The newest version, which runs only as [`MODULE`]. Version 4 is version 3 with fuel and budgets.
-/// Version 5 adds handles, friends, mute lists and letters.
-pub const VERSION_MODULE: u32 = 5;
+/// Version 5 adds handles, friends, mute lists and letters. In version 6 a failed clearing loses no stake.
+pub const VERSION_MODULE: u32 = 6;
 
 /// This crate as WebAssembly. It is committed, so that the program builds with any compiler and
 /// without that target. `cargo xtask modules` writes it again, and a test fails until then.
@@ -84,6 +85,7 @@ impl Game for Hollowmere {
         let params = &Params(*context.world);
         Clearing {
             params,
+            version: context.version,
             directory: params.directory().filter(|_| context.version >= VERSION_SOCIAL),
             ledger,
             chance,
@@ -157,7 +159,10 @@ fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcom
     Citizen::update_part(call.citizen, uses_goods, ledger, |citizen, ledger| {
         let seed = &context.seed;
         let outcome = Turn { params, version, tick, seed, call, ledger, citizen }.act(verb)?;
-        citizen.career.note(&outcome, version);
+        // The clearing notes a trade, once that has happened.
+        if version < VERSION_SAFE_STAKES || outcome.market().is_none() {
+            citizen.career.note(&outcome, version);
+        }
         Ok(outcome)
     })
 }

@@ -7,7 +7,7 @@
 //! as functions of the tick number, so a tick without actions changes no record.
 //!
 //! - [`Hollowmere`] is the game as the engine runs it, and `turn` and `labour` have what each verb does.
-//! - `market`, `clearing`, `dealings` and `land` have what passes between citizens.
+//! - `market`, `clearing`, `auction`, `dealings` and `land` have what passes between citizens.
 //! - `society` has handles, friends, mute lists and letters.
 //! - `tables` has every good, recipe, creature and quest.
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
@@ -67,6 +67,7 @@ macro_rules! bytes {
     )*};
 }
 
+mod auction;
 mod audit;
 mod career;
 mod clearing;
@@ -102,7 +103,10 @@ pub use hollowmere_social as social;
 pub use labour::{Dice, Die, FAINT_TICKS};
 pub use land::{CLAIM_COINS, DAY_TICKS, TENURE_TICKS_MAX};
 pub use map::{AREA_TILES, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
-pub use market::{Book, Level, NO_POOL, ORDERS_MAX, Order, PRICE_STEPS, Pool, Side, Spare};
+pub use market::{
+    Book, Level, NO_POOL, ORDERS_MAX, Order, PRICE_STEPS, Pool, Side, Spare, VERSION_SAFE_STAKES,
+    can_lose_stakes,
+};
 pub use page::{Page, PageKind};
 pub use params::{AREA_THINGS_MAX, Params};
 pub use record::{Citizen, Creature, Foe, PARTY_TICKS, Plot, Record, Resource, Speech};

@@ -5,10 +5,14 @@
 //! however many orders wait, and it never has to refuse or evict one. `clearing` does the matching.
 
 use crate::{
-    Failure, Good, Outcome,
+    Citizen, Failure, Good, Outcome,
     turn::{Acted, Turn, require},
 };
 use alloc::vec::Vec;
+
+/// From this version on only a clearing moves a trader's goods, and its work has a bound. Earlier, `trade` took
+/// the stake, and a clearing that ran out of fuel left that in an order without a pool.
+pub const VERSION_SAFE_STAKES: u32 = 6;
 
 /// For each citizen, over all goods.
 pub const ORDERS_MAX: usize = 8;
@@ -36,7 +40,7 @@ data! {
         /// The limit, in coins for each one.
         pub price: u32,
         pub amount: u32,
-        /// The entity that holds its stake. It is [`NO_POOL`] only until the end of its first tick.
+        /// The entity that holds its stake. It is [`NO_POOL`] if the order itself does: see [`VERSION_SAFE_STAKES`].
         pub pool: u32,
     }
 
@@ -119,25 +123,52 @@ impl Book {
     }
 }
 
+/// Whether some book can be too deep for a clearing's budget, so that its traders lose their stakes.
+pub fn can_lose_stakes(version: u32, tick_work: u32) -> bool {
+    /// Gives each of 36 settlements the steps for two pools at all 200 prices.
+    const SAFE_CAP: u32 = 36 * 64 * 16;
+    version > crate::VERSION_NATIVE && version < VERSION_SAFE_STAKES && tick_work < SAFE_CAP
+}
+
+impl Citizen {
+    fn check_order(&self, &Order { side, good, price, amount, .. }: &Order) -> Result<(), Failure> {
+        require(self.dealings.orders.len() < ORDERS_MAX, Failure::TooManyOrders)?;
+        self.can_part_with(&[side.stake(good, price, amount.into())])
+    }
+
+    /// Takes the order's stake, and keeps the order under the next number, which it returns.
+    pub(crate) fn place(&mut self, order: Order) -> Result<u32, Failure> {
+        self.check_order(&order)?;
+        let (good, stake) = order.side.stake(order.good, order.price, order.amount.into());
+        self.bag.take(good, stake);
+        let number = self.dealings.next_order;
+        self.dealings.next_order = number.wrapping_add(1);
+        self.dealings.orders.push(Order { number, ..order });
+        Ok(number)
+    }
+}
+
 /// Neither verb touches the book, so both can run side by side with all other turns. Their outcomes
 /// here are drafts, which the clearing completes.
 impl Turn<'_> {
     pub(crate) fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted {
         self.params.book(good).ok_or(Failure::WrongGood)?;
         let price = side.limit(price).filter(|_| amount > 0).ok_or(Failure::BadAmount)?;
-        require(self.citizen.dealings.orders.len() < ORDERS_MAX, Failure::TooManyOrders)?;
-        self.citizen.part_with(&[side.stake(good, price, amount.into())])?;
-
-        let dealings = &mut self.citizen.dealings;
-        let order = dealings.next_order;
-        dealings.next_order = order.wrapping_add(1);
-        dealings.orders.push(Order { number: order, side, good, price, amount, pool: NO_POOL });
+        let draft = Order { number: 0, side, good, price, amount, pool: NO_POOL };
+        let order = if self.version >= VERSION_SAFE_STAKES {
+            self.citizen.check_order(&draft)?;
+            draft.number
+        } else {
+            self.citizen.place(draft)?
+        };
         Ok(Outcome::Traded { side, good, price, filled: 0, coins: 0, resting: amount, order })
     }
 
     pub(crate) fn cancel(&mut self, order: u32) -> Acted {
         let mut orders = self.citizen.dealings.orders.iter();
-        let found = orders.find(|it| it.number == order && it.pool != NO_POOL);
+        // In earlier versions, an order without a pool may be one of this tick.
+        let is_placed = |it: &Order| it.pool != NO_POOL || self.version >= VERSION_SAFE_STAKES;
+        let found = orders.find(|it| it.number == order && is_placed(it));
         let &Order { side, good, price, amount, .. } = found.ok_or(Failure::NoSuchOrder)?;
         Ok(Outcome::Cancelled { side, good, price, filled: 0, coins: 0, returned: amount, order })
     }

@@ -150,6 +150,13 @@ impl Citizen {
         Some([bag, dealings])
     }
 
+    /// A copy without the name and what was said.
+    pub(crate) fn read(id: u32, ledger: &dyn Ledger) -> Option<Citizen> {
+        let mut citizen = Self::blank();
+        citizen.fill(&ledger.entity(id)?, true)?;
+        Some(citizen)
+    }
+
     /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
     /// was said, so those stay bytes, which saves each action two allocations: `act` sees neither.
     pub(crate) fn update<T>(

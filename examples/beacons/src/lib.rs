@@ -3,6 +3,8 @@
 //! Every area has a beacon. Players walk, forage for sparks, and bid sparks for the beacon of their
 //! area. Once a tick the highest bid wins at the price of the next highest, so being first gains
 //! nothing. From version 2 of the rules, a beacon's holder forages twice as much beside it.
+//!
+//! If `settle` fails, what `apply` wrote stays. So from version 3, sparks move only in `settle`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hollowmere_game::{
@@ -50,7 +52,7 @@ impl Game for Beacons {
     }
 
     fn version_newest(&self) -> u32 {
-        2
+        3
     }
 
     fn check(&self, context: &Context) -> Result<(), &'static str> {
@@ -100,8 +102,7 @@ impl Game for Beacons {
             }
             Ok(Verb::Bid { sparks }) if sparks > player.sparks => Outcome::TooPoor,
             Ok(Verb::Bid { sparks }) => {
-                // The sparks are held until `settle`, so that two bids cannot spend the same ones.
-                player.sparks -= sparks;
+                player.sparks -= held(context, sparks);
                 settle = Some(beacon_id(context, player.area));
                 Outcome::Outbid
             }
@@ -121,9 +122,12 @@ impl Game for Beacons {
         let mut highest = 0;
         let mut price = 0;
         let mut winner = None;
-        for (index, bid) in bids.iter().enumerate() {
+        for (index, bid) in bids.iter_mut().enumerate() {
             let sparks = sparks_bid(bid);
-            if sparks > highest {
+            // An earlier auction of this tick may have cost the same sparks.
+            if context.version >= 3 && Player::load(bid.call.citizen, ledger).sparks < sparks {
+                bid.outcome = encode(&Outcome::TooPoor);
+            } else if sparks > highest {
                 price = highest;
                 highest = sparks;
                 winner = Some(index);
@@ -135,16 +139,19 @@ impl Game for Beacons {
         let winner = winner.filter(|_| highest > price);
 
         for (index, bid) in bids.iter_mut().enumerate() {
-            let mut refund = sparks_bid(bid);
+            let (refund, mut cost) = (held(context, sparks_bid(bid)), 0);
             if winner == Some(index) {
-                refund -= price;
+                cost = price;
                 bid.outcome = encode(&Outcome::Won { price });
                 let area = ledger.entity(id).and_then(|beacon| beacon.area).expect("beacons stay");
                 set_holder(context, area, Some(bid.call.citizen), ledger);
             }
-            let mut player = Player::load(bid.call.citizen, ledger);
-            player.sparks = player.sparks.saturating_add(refund);
-            player.store(bid.call.citizen, ledger);
+            if context.version < 3 || cost > 0 {
+                let mut player = Player::load(bid.call.citizen, ledger);
+                let sparks = u64::from(player.sparks) + u64::from(refund) - u64::from(cost);
+                player.sparks = sparks.try_into().unwrap_or(u32::MAX);
+                player.store(bid.call.citizen, ledger);
+            }
         }
     }
 
@@ -201,6 +208,11 @@ fn holder(context: &Context, area: Area, ledger: &dyn Ledger) -> Option<EntityId
 fn set_holder(context: &Context, area: Area, holder: Option<EntityId>, ledger: &mut dyn Ledger) {
     let sight = encode(&Sight::Beacon { holder });
     ledger.set_entity(beacon_id(context, area), &Entity::seen(area, &sight, &[]));
+}
+
+/// What a bid takes from its bidder until `settle`. The old rule stays for replay, and loses that if `settle` fails.
+fn held(context: &Context, sparks: u32) -> u32 {
+    if context.version < 3 { sparks } else { 0 }
 }
 
 fn sparks_bid(bid: &Waiting) -> u32 {

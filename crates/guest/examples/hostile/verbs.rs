@@ -16,3 +16,6 @@ pub const GROWING_SETTLEMENT: u8 = 17;
 pub const ENDLESS_HINT: u8 = 18;
 /// No bug. It makes an entity for one tick, and counts those that the last tick made.
 pub const WHOLE_LEDGER: u8 = 19;
+/// No bug. It takes a little more than the first memory.
+#[allow(dead_code, reason = "the tests on real witnesses leave it out")]
+pub const MODEST_GROWTH: u8 = 20;

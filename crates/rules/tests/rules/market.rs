@@ -200,3 +200,33 @@ fn after_any_trading_the_book_agrees_with_the_orders_and_all_can_be_taken_out() 
     assert!(ids.clone().all(|(_, it)| matches!(Record::decode(it), Some(Record::Spare(_)))));
     assert!(ids.count() <= 1 + 10 * ORDERS_MAX, "ids are used again");
 }
+
+#[test]
+fn from_version_6_a_trade_takes_its_stake_and_its_number_in_the_clearing() {
+    let mut story = Story { version: VERSION_SAFE_STAKES, ..market() };
+    let bank = Verb::Deposit { vault: 0, good: WOOD, amount: 30 };
+    let outcomes =
+        story.tick(&[sell(80, 9), sell(60, 9), sell(60, 8), bank, buy(1, 2)].map(|it| (ADA, it)));
+    assert_eq!([&outcomes[0], &outcomes[2]], [&failed(Failure::NotEnough); 2]);
+    assert!(matches!(outcomes[1], Outcome::Traded { resting: 60, order: 0, .. }));
+    assert!(matches!(outcomes[4], Outcome::Traded { resting: 1, order: 1, .. }));
+    assert_eq!(purse(&story, ADA), (998, 10));
+
+    let outcomes = story.tick(&vec![(BRAM, sell(1, 999)); ORDERS_MAX + 1]);
+    assert_eq!(outcomes[ORDERS_MAX], failed(Failure::TooManyOrders));
+    assert_eq!(purse(&story, BRAM), (1000, 92));
+}
+
+#[test]
+fn version_6_trades_as_version_5_does_while_no_rounding_or_bound_decides() {
+    let [old, new] = [5, VERSION_SAFE_STAKES].map(|version| {
+        let (mut story, mut random) = (Story { version, ..Story::new() }, Random(3));
+        story.edit(ADA, |ada| ada.career.quest = Quest::MarketDay as u8);
+        let outcomes = Vec::from_iter((0..400).flat_map(|_| {
+            let verbs = haggling(&story, &mut random);
+            story.tick(&verbs[..1])
+        }));
+        (outcomes, story.ledger)
+    });
+    assert!(old == new);
+}

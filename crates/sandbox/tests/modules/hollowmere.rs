@@ -15,15 +15,17 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-static MODULE: LazyLock<&Module> = LazyLock::new(|| load(MODULE_BYTES));
+pub static MODULE: LazyLock<&Module> = LazyLock::new(|| load(MODULE_BYTES));
+pub static MODULE_5: LazyLock<&Module> =
+    LazyLock::new(|| load(include_bytes!("../../../../vectors/modules/hollowmere-5.wasm")));
 const NATIVE: &Native = &Native(&Hollowmere);
 
-fn newest(world: &WorldParams) -> Context<'_> {
+pub fn newest(world: &WorldParams) -> Context<'_> {
     Context { version: VERSION_MODULE, ..Context::new(world) }
 }
 
 /// The module, which must never need a second try, nor over three quarters of any call's fuel.
-fn thrifty() -> &'static dyn Rules {
+pub fn thrifty() -> &'static dyn Rules {
     Observed::leak(*MODULE, |module, context, entry, ledger, fuel| {
         let given = *fuel;
         let ending = module.call(context, entry, ledger, fuel);
@@ -146,7 +148,7 @@ fn one_trade_settles_a_book_of_fifty_prices_and_so_does_a_full_tick_of_trades() 
 }
 
 /// With the longest record that the rules can make, and so the most to decode and encode.
-fn burden(story: &mut Story, id: u32, at: Tile, orders: usize) {
+pub fn burden(story: &mut Story, id: u32, at: Tile, orders: usize) {
     let record = story.world.record(id).unwrap();
     let mut citizen = Citizen::decode(&record).unwrap();
     let all = |amount| Goods::of(&Good::ALL.map(|good| (good, amount)));
@@ -157,7 +159,7 @@ fn burden(story: &mut Story, id: u32, at: Tile, orders: usize) {
     let order =
         Order { number: 1, side: Side::Buy, good: Good::Wood, price: 2, amount: 3, pool: 4 };
     citizen.dealings.orders = vec![order; orders];
-    citizen.offer = Some(Offer { to: 1 - id, until: u32::MAX, terms: longest_terms() });
+    citizen.offer = Some(Offer { to: id ^ 1, until: u32::MAX, terms: longest_terms() });
     let (worn, xp) = (|good| Some(Worn { good, uses: 5 }), xp_for(LEVEL_MAX));
     let piece =
         |slot| Good::ALL.into_iter().find(|it| it.row().gear.is_some_and(|it| it.slot == slot));
@@ -261,6 +263,19 @@ fn under_version_4_the_module_does_what_that_of_version_4_does() {
         let mut actions = replica::inputs(mob.deeds(tick, 100, |id| world.record(id))).to_vec();
         actions.extend(stories[0].inputs(verbs).iter().cloned());
         let inputs = Inputs::new(actions);
+        let [old, new] = stories.each_mut().map(|story| story.tick(&inputs).header);
+        assert_eq!(old, new);
+    }
+}
+
+#[test]
+fn under_version_5_the_module_does_what_that_of_version_5_does() {
+    let params = WorldParams::derive(11, 300, 2_000, 4);
+    let context = Context { version: 5, ..Context::new(&params) };
+    let mut stories = [*MODULE_5, *MODULE].map(|module| Story::new(module, context, 1));
+    let mut mob = Mob::new(&params, 1, 30);
+    for tick in 1..=150 {
+        let inputs = replica::inputs(mob.deeds(tick, 300, |id| stories[0].world.record(id)));
         let [old, new] = stories.each_mut().map(|story| story.tick(&inputs).header);
         assert_eq!(old, new);
     }

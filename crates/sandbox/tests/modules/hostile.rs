@@ -89,6 +89,14 @@ fn each_bug_has_one_outcome_for_every_citizen_and_number_of_threads() {
 }
 
 #[test]
+fn a_call_with_the_fuel_of_a_timer_can_grow_its_memory() {
+    // So much has the second try of a verb of price 1.
+    let mut story = Story::new(*HOSTILE, Context::new(&params(1)), 1);
+    let executed = story.tick(&story.inputs([(0, [MODEST_GROWTH])]));
+    assert_eq!(executed.receipts.of(0)[0].outcome[..], number(300_000));
+}
+
+#[test]
 fn v8_gives_each_bug_the_same_ending() {
     let (taped, rules) = Taped::new(built("hostile"));
     every_bug(rules, 1, 2 * BUG_COUNT);

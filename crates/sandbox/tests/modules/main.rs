@@ -3,6 +3,7 @@
 mod amendments;
 mod hollowmere;
 mod hostile;
+mod market;
 mod random;
 mod story;
 mod tape;

@@ -2,7 +2,7 @@
 // UPDATE_VECTORS=1 cargo test -p hollowmere-rules tables
 
 /** The newest version of the rules that this library knows. */
-export const RULES_VERSION = 5;
+export const RULES_VERSION = 6;
 
 export const ITEMS = {
   coin: {"builds":0,"colour":"#e8c14a","gear":null,"heals":0,"since":1,"title":"Coin","worth":1},
