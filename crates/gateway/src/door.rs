@@ -229,7 +229,7 @@ impl Door {
         let is_routine = account_verb.is_none() && recovery.is_none();
         let straggles = is_routine && sender.record.lock().is_past(numbered);
         let revokes = matches!(account_verb, Some(AccountVerb::RevokeKey { .. }))
-            || matches!(recovery, Some(RecoveryVerb::CancelRecovery | RecoveryVerb::ClaimRecovery))
+            || recovery.is_some()
             || is_seats && cold_keys::is_lasting_word(&action, tick);
         let (id, origin) = (action.id(), sender.origin);
         let joining = action.is_join().then(|| {

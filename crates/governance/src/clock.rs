@@ -19,8 +19,9 @@ pub fn read(records: &impl Records) -> Clock {
 
 /// Of `tick`, which follows `records`. `None` in a world that has no guardians yet.
 pub fn moment(records: &impl Records, tick: Tick, founding: &Founding) -> Option<Moment> {
-    let has_guardians = Upgrades::of(records).has(Upgrade::GUARDIANS);
-    has_guardians.then(|| read(records).moment(tick, Timing::of(founding)))
+    let upgrades = Upgrades::of(records);
+    let moment = || read(records).moment(tick, Timing::of(founding)).under(upgrades.newest);
+    upgrades.has(Upgrade::GUARDIANS).then(moment)
 }
 
 /// For a delay that has begun in this tick.

@@ -20,12 +20,16 @@ use serde::{Deserialize, Serialize};
 
 pub const ALLOWANCE_PER_TICK: u8 = 4;
 pub const ALLOWANCE_BURST: u8 = 16;
+/// So many more are kept for an owner's verbs of recovery, which a guest's key must not be able to crowd out.
+pub const ALLOWANCE_OVERDRAFT: u8 = 4;
 pub const NAME_BYTES_MAX: usize = 24;
 
 const WINDOW_NUMBERS: u64 = 512;
 // Otherwise an action could fall out of the window before it expires.
 const _: () = assert!(
-    WINDOW_NUMBERS > ALLOWANCE_BURST as u64 + ALLOWANCE_PER_TICK as u64 * (Action::LIFE_TICKS + 1)
+    WINDOW_NUMBERS
+        > (ALLOWANCE_BURST + ALLOWANCE_OVERDRAFT) as u64
+            + ALLOWANCE_PER_TICK as u64 * (Action::LIFE_TICKS + 1)
 );
 
 const KEYS_LIVE_MAX: usize = 8;
@@ -138,7 +142,7 @@ pub enum AccountOutcome {
 /// An action that gets a receipt.
 #[derive(Debug)]
 pub struct Admitted {
-    /// Before the action is [charged](Account::charge). A newcomer's is new.
+    /// Before the action is [charged](Account::charge), except for an overdraft. A newcomer's is new.
     pub account: Account,
     /// The name, if the action makes a new citizen.
     pub newcomer: Option<String>,
@@ -179,7 +183,7 @@ pub fn admit_in(
         }
         holder => holder,
     };
-    let Some(account) = holder else {
+    let Some(mut account) = holder else {
         let Some(AccountVerb::Join { name }) = AccountVerb::decode(&action.verb) else {
             return Err(Reason::Unauthorised);
         };
@@ -203,7 +207,12 @@ pub fn admit_in(
             .is_some_and(|(verb, now)| verb.is_urgent(&account, &action.key, now)),
     };
     if account.allowance.left(tick) == 0 && !is_urgent() {
-        return Err(Reason::OverAllowance);
+        let has_overdraft = recovery.is_some_and(|now| now.may_overdraw)
+            && RecoveryVerb::decode(&action.verb).is_some()
+            && account.is_owner(&action.key);
+        if !(has_overdraft && account.allowance.overdraw(tick)) {
+            return Err(Reason::OverAllowance);
+        }
     }
     Ok(Admitted { account, newcomer: None })
 }
@@ -458,10 +467,21 @@ impl Allowance {
         ALLOWANCE_BURST.saturating_sub(self.spent_at(tick))
     }
 
+    /// Spends one, if any is left.
     #[inline]
     fn spend(&mut self, tick: Tick) {
-        let spent = self.spent_at(tick).saturating_add(1).min(ALLOWANCE_BURST);
-        *self = Self { spent, at: tick };
+        let spent = self.spent_at(tick);
+        *self = Self { spent: spent + u8::from(spent < ALLOWANCE_BURST), at: tick };
+    }
+
+    /// Spends one beyond the burst, and says whether the overdraft had room for that.
+    fn overdraw(&mut self, tick: Tick) -> bool {
+        let spent = self.spent_at(tick);
+        let has_room = spent < ALLOWANCE_BURST + ALLOWANCE_OVERDRAFT;
+        if has_room {
+            *self = Self { spent: spent + 1, at: tick };
+        }
+        has_room
     }
 
     #[inline]

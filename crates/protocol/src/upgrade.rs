@@ -17,8 +17,12 @@ impl Build {
 }
 
 /// What each upgrade brings, from the first.
-const NAMES: &[&str] =
-    &["the corrected counting of votes", "rules as modules", "recovery by guardians"];
+const NAMES: &[&str] = &[
+    "the corrected counting of votes",
+    "rules as modules",
+    "recovery by guardians",
+    "whole migrations",
+];
 
 /// A build or a world that has an upgrade has all earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +33,9 @@ impl Upgrade {
     pub const CORRECTED_COUNTING: Self = Self(1);
     pub const MODULES: Self = Self(2);
     pub const GUARDIANS: Self = Self(3);
+    /// A migration that was cut off leaves no place behind. Also, a module must accept the world's parameters
+    /// to begin, and an owner's verbs of recovery may overdraw the allowance.
+    pub const WHOLE_MIGRATIONS: Self = Self(4);
     /// The last that this build has.
     pub const NEWEST: Self = Self(NAMES.len() as u8);
 

@@ -108,7 +108,7 @@ fn first_play<'a>(rulebook: Rulebook<'a>, context: Context<'a>) -> io::Result<Fi
     let missing =
         || io::Error::other(format!("version {} of the rules cannot be had", context.version));
     let rules = rulebook.founding_rules(context.version).ok_or_else(missing)?;
-    Ok((Play { rules, context, tick_work: 0, recovery: None }, rulebook.loader().founding_module()))
+    Ok((Play::outside_ticks(rules, context), rulebook.loader().founding_module()))
 }
 
 enum Keep<'a> {

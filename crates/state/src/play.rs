@@ -12,7 +12,7 @@ use crate::{
 };
 use hollowmere_game::{Applied, Call, Context, Game, Waiting, steps};
 use hollowmere_protocol::{
-    ActionBody, EntityId, Hash, Inputs, Tick,
+    ActionBody, EntityId, Hash, Inputs, Tick, Upgrade,
     account::{Account, AccountOutcome, AccountVerb, Admitted, admit_in},
     keys::SecretKey,
     recovery::Moment,
@@ -28,6 +28,8 @@ pub struct Play<'a> {
     pub(crate) tick_work: u32,
     /// `None` in a world that has no guardians yet.
     pub recovery: Option<Moment>,
+    /// The world's newest.
+    pub(crate) upgrade: Upgrade,
 }
 
 /// An action, as far as a game may know it.
@@ -51,7 +53,11 @@ pub(crate) struct Ran {
 
 impl<'a> Play<'a> {
     pub fn new(game: &'a dyn Game, context: Context<'a>) -> Self {
-        Self { rules: InForce::Native(Native(game)), context, tick_work: 0, recovery: None }
+        Self::outside_ticks(InForce::Native(Native(game)), context)
+    }
+
+    pub(crate) fn outside_ticks(rules: InForce<'a>, context: Context<'a>) -> Self {
+        Self { rules, context, tick_work: 0, recovery: None, upgrade: Upgrade::NONE }
     }
 
     /// With the dice of its tick, which has these inputs.

@@ -7,8 +7,10 @@ use crate::{ExecuteError, Native, World, fault::Occasion};
 use hollowmere_game::{
     Applied, Call, Context, EntityId, Game, Json, Ledger, Reads, Subject, Waiting,
 };
-use hollowmere_governance::{amendment::Schedule, chunks::ModuleName, modules::Shelves};
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_governance::{
+    amendment::Schedule, chunks::ModuleName, modules::Shelves, upgrades::Upgrades,
+};
+use hollowmere_protocol::{Founding, FoundingRecord, Tick, Upgrade};
 use std::{fmt::Debug, ops::Deref};
 
 /// One or more versions of a game's rules. [`Game`] says what each call means.
@@ -202,7 +204,11 @@ impl<'a> Rulebook<'a> {
             return rules.map(chosen).ok_or(ExecuteError::UnknownRules { tick, version });
         };
         let is_first = tick == schedule.amendment.first_tick && tick > world.tick();
-        match self.loader().module(module, version, world) {
+        let loaded = match is_first {
+            true => self.coming(module, world, founding),
+            false => self.loader().module(module, version, world),
+        };
+        match loaded {
             Ok(rules) => Ok(chosen(InForce::Loaded(rules))),
             Err(NoModule::Invalid(why)) if is_first => {
                 Ok(Chosen { refusal: Some(why), ..self.at(world, tick - 1, founding)? })
@@ -210,6 +216,37 @@ impl<'a> Rulebook<'a> {
             Err(error) => {
                 Err(ExecuteError::NoModule { tick, module: module.hash, why: error.to_string() })
             }
+        }
+    }
+
+    /// The module of the amendment that begins after `world`, if it may begin.
+    fn coming(
+        self,
+        module: ModuleName,
+        world: &World,
+        founding: &Founding,
+    ) -> Result<&'a dyn Rules, NoModule> {
+        let schedule = Schedule::of(world, founding);
+        let version = schedule.amendment.version;
+        let rules = self.loader().module(module, version, world)?;
+        let is_change = version != schedule.version_before
+            || Shelves::of(world).module_at(&schedule, world.tick()) != Some(module);
+        if is_change && Upgrades::of(world).has(Upgrade::WHOLE_MIGRATIONS) {
+            let checked = rules.check(&FoundingRecord::context(founding, version, Tick(0)));
+            checked.map_err(|why| {
+                NoModule::Invalid(format!("the module refuses this world's parameters: {why}"))
+            })?;
+        }
+        Ok(rules)
+    }
+
+    /// Why the adopted module will not begin, once it is compiled. This never waits for a compiler.
+    pub fn flaw_of_coming(self, world: &World, founding: &Founding) -> Option<String> {
+        let coming = Shelves::of(world).coming(&Schedule::of(world, founding), world.tick())?;
+        let module = coming.module().filter(|_| self.prepare(world))?;
+        match self.coming(module, world, founding) {
+            Err(NoModule::Invalid(why)) => Some(why),
+            _ => None,
         }
     }
 

@@ -505,3 +505,29 @@ fn the_vectors_are_what_the_engine_writes() {
     }
     assert_eq!(std::fs::read_to_string(path).unwrap(), text);
 }
+
+#[test]
+fn from_upgrade_4_a_guest_cannot_crowd_out_its_owners_verbs_and_their_number_stays_bounded() {
+    for (upgrade, overdraft) in [(Upgrade::GUARDIANS, 0), (Upgrade::WHOLE_MIGRATIONS, 4)] {
+        // A tick takes a citizen's actions in the order of their keys.
+        let (mut town, guest) = (Town::with(upgrade), PublicKey([2; 32]));
+        town.own(WARD, naming(&FRIENDS, 2, DELAY));
+        town.add_key(11, guest, false);
+        town.wait_out();
+        let mut flood = |owners_count| {
+            let approval = ApproveRecovery { ward: WARD, key: NEW }.encode();
+            let mut actions = Vec::from_iter((0..20).map(|_| town.deed(11, guest, vec![])));
+            actions.push(town.deed(11, guest, approval.clone()));
+            actions.push(town.deed(11, key_of(11), vec![]));
+            actions.extend((0..owners_count).map(|_| town.deed(11, key_of(11), approval.clone())));
+            let outcomes = town.tick(actions);
+            assert_eq!(outcomes[20..22], [None, None]);
+            (outcomes.iter().flatten().count(), outcomes.get(22).cloned().flatten())
+        };
+        let approved = (overdraft > 0).then(|| KeysChanged.encode());
+        assert_eq!(flood(10), (16 + overdraft, approved.clone()));
+        // The overdraft is paid back before the guest gets another turn.
+        assert_eq!(flood(10), (4, approved));
+        assert_eq!(flood(0), (4 - overdraft, None));
+    }
+}

@@ -65,7 +65,7 @@ use twins::Twins;
 /// The versions of the protocol between witnesses that this build speaks, newest first. There is one for
 /// each upgrade, so the version of a link tells the newest upgrade that both ends have.
 pub const VERSIONS: &[&str; Upgrade::NEWEST.0 as usize] =
-    &["hollowmere/4", "hollowmere/3", "hollowmere/2"];
+    &["hollowmere/5", "hollowmere/4", "hollowmere/3", "hollowmere/2"];
 /// No witness sends a longer datagram.
 const DATAGRAM_BYTES_MAX: usize = 1400;
 const CHORES_EVERY: Duration = Duration::from_millis(50);

@@ -45,7 +45,7 @@ impl Clock {
         // Ticks before this one may still be counted, and are no part of a delay that begins now.
         let (lag, life) = (tick.since(self.vouched), timing.beat_life_ticks());
         let uncounted = if lag <= timing.gap_ticks_max() + life { lag } else { life };
-        Moment { open: self.open, start: self.open + uncounted, timing }
+        Moment { open: self.open, start: self.open + uncounted, timing, may_overdraw: false }
     }
 }
 
@@ -56,6 +56,15 @@ pub struct Moment {
     /// From which a delay counts that begins in this tick.
     pub(super) start: u64,
     pub timing: Timing,
+    /// Whether an owner's verbs of recovery have an [overdraft](crate::account::ALLOWANCE_OVERDRAFT).
+    pub may_overdraw: bool,
+}
+
+impl Moment {
+    /// In a world whose newest upgrade is this one.
+    pub fn under(self, upgrade: crate::Upgrade) -> Self {
+        Self { may_overdraw: upgrade >= crate::Upgrade::WHOLE_MIGRATIONS, ..self }
+    }
 }
 
 /// What follows from a founding record.

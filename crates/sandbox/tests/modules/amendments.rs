@@ -20,6 +20,8 @@ use hollowmere_testing::{Deed, MemoryDisk, Mob, replica};
 use std::sync::Arc;
 
 const NOTICE_TICKS: u64 = 3;
+/// So many that the next amendment cuts their migration off.
+const ENTITIES: usize = 2_500;
 
 struct Town {
     story: Story,
@@ -31,7 +33,11 @@ struct Town {
 impl Town {
     /// Of four seats, on version 1 of the native rules.
     fn with_upgrades(count: usize) -> Self {
-        let params = WorldParams::derive(11, 100, 700, 0);
+        Self::of_entities(700, count)
+    }
+
+    fn of_entities(entities: u32, count: usize) -> Self {
+        let params = WorldParams::derive(11, 100, entities, 0);
         let mut story = Story::new(&Native(&Hollowmere), Context::new(&params), 1);
         let upgrades = (0..count)
             .fold(None, |old: Option<Vec<_>>, _| Some(record_with_next(old.as_deref(), Tick(0))));
@@ -286,6 +292,76 @@ fn an_adopted_module_that_is_invalid_leaves_the_old_rules_in_force() {
         town.adopt(&marked(79), (3, 18));
         town.pass_until(17);
         assert!(town.plays_as(79));
+        town.assert_replays();
+    }
+}
+
+/// Versions up to 9 of Hollowmere, with these migrations. Each writes `mark` into the first page of an entity.
+fn migrating(mark: u8, versions: &[u8]) -> Vec<u8> {
+    let length = 11 + 4 * versions.len();
+    let versions = String::from_iter(versions.iter().map(|it| format!(r"\{it:02x}\00\00\00")));
+    let id_at = 1024 + std::mem::offset_of!(hollowmere_guest::abi::Head, id);
+    let text = format!(
+        r#"(module
+            (import "hollowmere1" "set_page" (func $set_page (param i32 i32 i32 i32)))
+            (memory 1)
+            (data (i32.const 0) "\40\00\00\00\{length:02x}\00\00\00\09")
+            (data (i32.const 63) "\{mark:02x}\0ahollowmere{versions}")
+            (global (export "inbox") i32 (i32.const 1024))
+            (func (export "run") (param $entry i32) (result i32)
+                (if (i32.eq (local.get $entry) (i32.const 8)) (then (call $set_page
+                    (i32.load (i32.const {id_at})) (i32.const 0) (i32.const 63) (i32.const 1))))
+                (select (i32.const 32) (i32.const 0) (local.get $entry))))"#
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// Adopts each module as its version for a few ticks, and the last until its migrations are over. Returns how many
+/// of the entities that one has marked.
+fn migrated_after(upgrade_count: usize, steps: &[(u32, &[u8])]) -> usize {
+    let mut town = Town::of_entities(ENTITIES as u32, upgrade_count);
+    let params = *town.story.params();
+    // A sixteenth of this cap is less than an empty tick's share.
+    town.story.amend(&Native(&Hollowmere), 1, 1_000);
+    (town.story.executor, town.first) = (town.newcomer(), town.story.world.clone());
+    let last = steps.len() as u8;
+    for (mark, &(version, migrations)) in (1..).zip(steps) {
+        let first_tick = town.next_tick().0 + 2 + NOTICE_TICKS;
+        town.adopt(&migrating(mark, migrations), (version, first_tick));
+        town.pass_until(first_tick);
+    }
+    town.pass_until(town.next_tick().0 + 12);
+    town.assert_replays();
+    let ids = params.first_ids().into_iter().flatten();
+    ids.filter(|&id| town.story.world.page(id, 0).unwrap() == Some(vec![last])).count()
+}
+
+#[test]
+fn from_upgrade_4_a_migration_visits_every_entity_whatever_was_cut_off_before_it() {
+    let rolled_back: [(u32, &[u8]); 3] = [(2, &[2]), (2, &[]), (3, &[3])];
+    let shipped_again: [(u32, &[u8]); 3] = [(2, &[2]), (2, &[]), (2, &[2])];
+    for steps in [&rolled_back[..], &shipped_again, &[(2, &[2]), (3, &[3])]] {
+        let [before, after] = [3, 4].map(|count| migrated_after(count, steps));
+        assert_eq!(after, ENTITIES, "{steps:?}");
+        assert!(before < ENTITIES, "history replays as it ran");
+    }
+    // A patch that keeps the migration goes on with it, and visits nothing twice.
+    let [before, after] = [3, 4].map(|count| migrated_after(count, &[(2, &[2]), (2, &[2])]));
+    assert!(before == after && (1..ENTITIES).contains(&after));
+}
+
+#[test]
+fn from_upgrade_4_a_module_that_refuses_the_worlds_parameters_does_not_begin() {
+    // Every answer has the word 1, which from `check` is a complaint.
+    let about = r#"(data (i32.const 64) "\0ahollowmere") (data (i32.const 40) "\01")
+        (data (i32.const 0) "\40\00\00\00\0b\00\00\00\09")"#;
+    let wasm = handmade(about, "");
+    for (upgrade_count, is_refused) in [(3, false), (4, true)] {
+        let mut town = Town::with_upgrades(upgrade_count);
+        town.adopt(&wasm, (2, 6));
+        town.pass_until(7);
+        assert_eq!(town.rules_at(8) == (1, None), is_refused);
+        assert_eq!(Shelves::of(&town.story.world).refused.is_some(), is_refused);
         town.assert_replays();
     }
 }

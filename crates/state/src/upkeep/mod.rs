@@ -3,8 +3,10 @@
 //! Both keep their place in the state, under reserved ids that stay vacant in a game that uses neither.
 //! They share a fixed part of the cap on work, and what does not fit waits for the next tick.
 
+mod migration;
 mod timers;
 
+pub use migration::Migration;
 pub use timers::Timer;
 pub(crate) use timers::{Timers, timer_count};
 
@@ -14,18 +16,13 @@ use crate::{
     ledger::Terms,
     overlay::Overlay,
 };
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::{IDS_MAX, WAKE_RETRY_TICKS, steps};
-use hollowmere_governance::{
-    amendment::{SCHEDULE_ID, Schedule},
-    tagged, untagged,
-};
-use hollowmere_protocol::{EntityId, Founding, Tick};
+use hollowmere_governance::amendment::{SCHEDULE_ID, Schedule};
+use hollowmere_protocol::{EntityId, Founding, Tick, Upgrade};
 use std::ops::Range;
 
 pub(crate) const IDS: Range<EntityId> = (1 << 24) - 768..(1 << 24) - 705;
 const TIMERS_ID: EntityId = IDS.start;
-const MIGRATION_ID: EntityId = IDS.start + 1;
 /// Holds the id that [`hollowmere_game::Ledger::create`] tries next.
 pub(crate) const CREATED_ID: EntityId = IDS.start + 2;
 const TIMER_PAGE_IDS: Range<EntityId> = IDS.start + 4..IDS.end;
@@ -35,18 +32,12 @@ const CAP_DIVISOR: u32 = 16;
 /// The units of a tick without actions. After a halt, thousands of those must run in a few seconds.
 const EMPTY_TICK_UNITS: u32 = 256;
 
-/// The next entity to migrate, in the first version from this one on that has a migration.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
-struct Migration {
-    version: u32,
-    next: EntityId,
-}
-
 impl Play<'_> {
     /// Whether [`Self::keep_up`] would do anything if the tick has set no timer.
     pub(crate) fn needs_upkeep(&self, storage: &impl Storage, founding: &Founding) -> bool {
         Timers::open(storage).is_due(self.context.tick)
             || self.migration(storage, founding).is_some()
+            || self.rewound(storage, founding).is_some()
     }
 
     /// Ends the game's part of a tick, whose actions and settlements have set the timers in `set`.
@@ -63,6 +54,9 @@ impl Play<'_> {
         let share = (schedule.tick_work_at(Tick(context.tick)) / CAP_DIVISOR).max(EMPTY_TICK_UNITS);
         let mut left = if has_actions { share } else { EMPTY_TICK_UNITS };
 
+        if let Some(start) = self.rewound(storage, founding) {
+            storage.set_record(Migration::ID, start.record());
+        }
         let kept = self.migration(storage, founding).map_or(0, |_| left / 2);
         while left > kept && timers.is_due(context.tick) {
             let id = timers.pop(storage)?.id;
@@ -80,12 +74,11 @@ impl Play<'_> {
         {
             let id = storage.parent().and_then(|parent| parent.occupied_from(next));
             let Some(id) = id.filter(|&id| id < IDS_MAX) else {
-                let done = Migration { version: version + 1, next: 0 };
-                storage.set_record(MIGRATION_ID, tagged(&done));
+                storage.set_record(Migration::ID, Migration::after(version).record());
                 // The next migration must find the entities that this one has just created.
                 break;
             };
-            storage.set_record(MIGRATION_ID, tagged(&Migration { version, next: id + 1 }));
+            storage.set_record(Migration::ID, Migration { version, next: id + 1 }.record());
             let is_there = storage.record(id).is_some() || storage.page_count(id) > 0;
             let units = match is_there {
                 true => {
@@ -101,10 +94,17 @@ impl Play<'_> {
 
     /// The one that is under way.
     fn migration(&self, storage: &impl Storage, founding: &Founding) -> Option<Migration> {
-        let first = Migration { version: founding.rules_version + 1, next: 0 };
-        let saved = storage.record(MIGRATION_ID).and_then(untagged).unwrap_or(first);
-        let version = (saved.version..=self.context.version).find(|&it| self.rules.migrates(it))?;
-        Some(Migration { version, ..saved })
+        let saved = Migration::from_record(storage.record(Migration::ID), founding);
+        saved.due(self.context.version, |it| self.rules.migrates(it))
+    }
+
+    /// The start of a migration that these rules have cut off. Before the upgrade its place stayed, and
+    /// the next migration began there.
+    fn rewound(&self, storage: &impl Storage, founding: &Founding) -> Option<Migration> {
+        let saved = Migration::from_record(storage.record(Migration::ID), founding);
+        (self.upgrade >= Upgrade::WHOLE_MIGRATIONS
+            && saved.is_cut_off(|it| self.rules.migrates(it)))
+        .then_some(Migration { next: 0, ..saved })
     }
 
     /// Returns the units that the call used, or `None` if it failed.
