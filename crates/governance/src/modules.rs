@@ -134,6 +134,17 @@ impl Shelves {
         (0..2).find(|&shelf| self.held[usize::from(shelf)] == Some(module))
     }
 
+    /// The one that the rules in force do not need.
+    fn spare_shelf(&self, in_force: Option<Source>) -> u8 {
+        u8::from(in_force.and_then(|it| self.shelf_of(it.module()?)) == Some(0))
+    }
+
+    /// Whether a quorum for this module would begin an upload onto the shelf of the coming amendment's.
+    pub fn upload_calls_off(&self, module: ModuleName, in_force: Option<Source>) -> bool {
+        let coming = self.newest_module().and_then(|it| self.shelf_of(it));
+        self.shelf_of(module).is_none() && coming == Some(self.spare_shelf(in_force))
+    }
+
     /// The ids whose records hold the module's bytes, each after a tag. `None` unless a shelf holds all of it.
     pub fn ids_of(&self, module: ModuleName) -> Option<Range<EntityId>> {
         let first = shelf_ids(self.shelf_of(module)?).start;
@@ -233,10 +244,8 @@ pub(crate) fn follow_quorum(
         Some(_) if shelves.is_uploading_founding_module() => {}
         Some(module) if shelves.upload.is_some_and(|upload| upload.module == module) => {}
         Some(module) => {
-            let shelf_of = |source: Option<Source>| shelves.shelf_of(source?.module()?);
-            let shelf = u8::from(shelf_of(in_force) == Some(0));
-            // The coming amendment loses its module.
-            if shelf_of(shelves.after) == Some(shelf) {
+            let shelf = shelves.spare_shelf(in_force);
+            if shelves.upload_calls_off(module, in_force) {
                 (shelves.before, shelves.after) = (in_force, in_force);
                 records.write(SCHEDULE_ID, tagged(&schedule.steady_from(tick)));
             }

@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
-use hollowmere_governance::chunks::ModuleName;
-use hollowmere_protocol::FoundingRecord;
+use anyhow::{Context, anyhow, ensure};
+use hollowmere_game::Game;
+use hollowmere_governance::{chunks::ModuleName, upgrades::Upgrades};
+use hollowmere_protocol::{FoundingRecord, Upgrade};
+use hollowmere_rules::{Hollowmere, VERSION_SAFE_STAKES, can_lose_stakes};
 use hollowmere_sandbox::Module;
-use hollowmere_state::Rules;
+use hollowmere_state::{Migration, Rules};
 
 use crate::files;
 
@@ -35,5 +37,65 @@ impl Candidate {
         let checked = self.module.check(&world.context(version, Default::default()));
         checked.map_err(|flaw| anyhow!("the module refuses this world's parameters: {flaw}"))?;
         Ok(version)
+    }
+
+    /// The migration that this module would run first as `version`, in a world whose migrations stand at
+    /// `place`. Fails if it would skip entities. `is_moving` says whether the rules in force move that place.
+    pub fn migration_from(
+        &self,
+        version: u32,
+        (place, is_moving): (Migration, bool),
+        upgrades: Upgrades,
+    ) -> anyhow::Result<Option<Migration>> {
+        let migrates = |version| self.module.migrates(version);
+        let Some(due) = place.due(version, migrates) else { return Ok(None) };
+        if place.next == 0 || is_moving && !place.is_cut_off(migrates) {
+            return Ok(Some(due));
+        }
+        ensure!(
+            upgrades.has(Upgrade::WHOLE_MIGRATIONS),
+            "the migration to version {} has not ended, so this module's migration would skip all \
+             entities below {}. First let every seat install a build with {}{}",
+            place.version,
+            place.next,
+            Upgrade::WHOLE_MIGRATIONS,
+            if is_moving { ", or wait until that migration has ended" } else { "" }
+        );
+        Ok(Some(Migration { next: 0, ..due }))
+    }
+}
+
+/// Refuses versions of Hollowmere's own rules at a cap at which they destroy goods.
+pub fn check_cap(game: &str, version: u32, tick_work: u32) -> anyhow::Result<()> {
+    ensure!(
+        game != Hollowmere.name() || !can_lose_stakes(version, tick_work),
+        "at a cap of {tick_work}, version {version} of the rules can destroy the stakes of traders; \
+         take version {VERSION_SAFE_STAKES} or a later one"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_migration_may_begin_at_anothers_place_until_the_world_has_the_upgrade() {
+        // Its version 2 migrates.
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/hostile.wasm");
+        let candidate = Candidate::read(path.as_ref()).expect("run `cargo xtask modules` first");
+        let start_of = |(version, next), is_moving, newest| {
+            let upgrades = Upgrades { newest: Upgrade(newest), ..Upgrades::default() };
+            let due =
+                candidate.migration_from(2, (Migration { version, next }, is_moving), upgrades);
+            due.map(|it| it.map(|it| it.next)).map_err(|it| it.to_string())
+        };
+        for (place, is_moving) in [((1, 50), true), ((1, 50), false), ((2, 50), false)] {
+            assert!(start_of(place, is_moving, 3).unwrap_err().contains("entities below 50"));
+            assert_eq!(start_of(place, is_moving, 4), Ok(Some(0)));
+        }
+        assert_eq!(start_of((1, 0), false, 3), Ok(Some(0)));
+        assert_eq!(start_of((2, 50), true, 3), Ok(Some(50)));
+        assert_eq!(start_of((3, 50), true, 3), Ok(None), "a rollback skips nothing");
     }
 }

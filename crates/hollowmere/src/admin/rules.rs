@@ -1,8 +1,10 @@
 //! The world's modules of rules, as this node sees them.
 
 use hollowmere_governance::{amendment::Schedule, chunks::ModuleName, modules::Shelves};
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{EntityId, Founding, Tick};
 use hollowmere_sandbox::Library;
+use hollowmere_state::Rulebook;
+use hollowmere_witness::Recent;
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -16,6 +18,32 @@ pub struct Modules {
     pub failure: Option<String>,
     /// The last amendment's module, if it proved invalid at its first tick.
     pub refused: Option<ModuleName>,
+    #[serde(default)]
+    pub migration: Option<Migration>,
+}
+
+/// One that has begun and not ended.
+#[derive(Serialize, Deserialize)]
+pub struct Migration {
+    pub version: u32,
+    /// The entities from this id on are still to come.
+    pub next: EntityId,
+    /// The rules in force lack it. Only a world without upgrade 4 keeps the place of such a one.
+    pub is_cut_off: bool,
+}
+
+impl Migration {
+    fn of(recent: &Recent, founding: &Founding) -> Option<Self> {
+        let mut places = recent
+            .ticks
+            .iter()
+            .rev()
+            .map(|it| hollowmere_state::Migration::of(&it.world, founding));
+        let place = places.next().filter(|it| it.next > 0)?;
+        // One that is under way moves in every tick.
+        let is_cut_off = places.next() == Some(place);
+        Some(Self { version: place.version, next: place.next, is_cut_off })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -29,13 +57,14 @@ pub struct Upload {
 
 impl Modules {
     pub(super) fn of(
-        shelves: &Shelves,
-        schedule: &Schedule,
-        tick: Tick,
-        library: &Library,
+        (shelves, schedule): (&Shelves, &Schedule),
+        recent: &Recent,
+        founding: &Founding,
+        library: &'static Library,
     ) -> Self {
+        let world = recent.newest().map(|it| &it.world);
+        let tick = world.map_or(Tick(0), |it| it.tick());
         let coming = shelves.coming(schedule, tick);
-        let flaw = coming.and_then(|it| library.flaw_of(it.module()?, it.amendment.version));
         Self {
             in_force: shelves.module_at(schedule, tick),
             upload: shelves.upload.map(|upload| Upload {
@@ -44,9 +73,10 @@ impl Modules {
                 received_bytes: upload.received_bytes,
                 is_founding: shelves.is_uploading_founding_module(),
             }),
-            flaw: flaw.map(|flaw| flaw.to_string()),
+            flaw: world.and_then(|it| Rulebook::from(library).flaw_of_coming(it, founding)),
             failure: coming.and_then(|it| library.failure_of(it.module()?)).map(String::from),
             refused: shelves.refused,
+            migration: Migration::of(recent, founding),
         }
     }
 
@@ -71,6 +101,10 @@ impl Modules {
         let failure = self.failure.as_ref().map(|why| {
             format!("THIS NODE MAY STOP AT THE ADOPTED ONE'S FIRST TICK: {why}; mend that, and restart it")
         });
-        [upload, flaw, failure, refused].into_iter().flatten()
+        let migration = self.migration.as_ref().map(|&Migration { version, next, is_cut_off }| {
+            let state = if is_cut_off { "was cut off" } else { "is under way," };
+            format!("the migration to version {version} {state} at entity {next}")
+        });
+        [upload, flaw, failure, refused, migration].into_iter().flatten()
     }
 }

@@ -12,6 +12,7 @@ use hollowmere_governance::{
     upgrades::{UPGRADES_ID, Upgrades},
 };
 use hollowmere_protocol::{Build, Founding, Tick, Upgrade};
+use hollowmere_state::Migration;
 
 use super::{
     ports::Ports,
@@ -20,7 +21,7 @@ use super::{
 };
 use crate::{
     Program,
-    candidate::Candidate,
+    candidate::{Candidate, check_cap},
     files,
     node::{config, modules},
 };
@@ -95,6 +96,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let choice = Proposal { amendment: Amendment { version, first_tick, tick_work }, source };
     check_in_time(choice, &voter.ports, voter.now).await?;
     if let Some(candidate) = &candidate {
+        check_migration(candidate, version, upgrades, &voter.ports, voter.now).await?;
         offer(candidate, &config)?;
     }
     warn_of_other_sources(choice, &voter).await?;
@@ -134,6 +136,35 @@ fn candidate(program: Program, args: &Args) -> anyhow::Result<Option<Candidate>>
     let own =
         program.module.filter(|_| args.rules_version.is_some_and(is_own) && args.build.is_none());
     own.map(|wasm| Candidate::new(wasm.into())).transpose()
+}
+
+/// Refuses a module whose migration would skip entities, and says what becomes of one that is under way.
+async fn check_migration(
+    candidate: &Candidate,
+    version: u32,
+    upgrades: Upgrades,
+    ports: &Ports,
+    now: Tick,
+) -> anyhow::Result<()> {
+    let place_from = async |least| {
+        let (tick, record) = ports.record_from(Migration::ID, least).await?;
+        anyhow::Ok((tick, Migration::from_record(Some(&record), &ports.founding)))
+    };
+    let (tick, before) = place_from(now).await?;
+    if before.next == 0 {
+        return Ok(());
+    }
+    let (_, place) = place_from(tick.next()).await?;
+    let is_moving = place != before;
+    let due = candidate.migration_from(version, (place, is_moving), upgrades)?;
+    if is_moving && place.next > 0 {
+        let fate = match due == Some(place) {
+            true => "goes on with the entities that are left by then",
+            false => "lacks it, and leaves the entities that are left by then as they are",
+        };
+        eprintln!("The migration to version {} is under way. This module {fate}.", place.version);
+    }
+    Ok(())
 }
 
 fn offer(candidate: &Candidate, config: &config::Config) -> anyhow::Result<()> {
@@ -187,7 +218,7 @@ async fn warn_of_other_sources(choice: Proposal, voter: &Voter) -> anyhow::Resul
     Ok(())
 }
 
-/// Refuses a vote that could never be adopted after tick `now`.
+/// Refuses a vote that could never be adopted after tick `now`, or that would put traders' stakes at risk.
 pub async fn check_in_time(choice: Proposal, ports: &Ports, now: Tick) -> anyhow::Result<()> {
     if choice == Proposal::NONE {
         return Ok(());
@@ -215,9 +246,22 @@ pub async fn check_in_time(choice: Proposal, ports: &Ports, now: Tick) -> anyhow
         in_force.map(|source| format!(" ({source:.16})")).unwrap_or_default(),
         schedule.tick_work_at(tick)
     );
+    let (version, cap) = (schedule.version_at(tick), schedule.tick_work_at(tick));
+    let or_kept = |voted, kept| if voted == 0 { kept } else { voted };
+    let Amendment { version: voted, tick_work, .. } = choice.amendment;
+    // A world that is at risk already may still raise its cap, or patch its rules.
+    if or_kept(voted, version) != version || or_kept(tick_work, cap) < cap {
+        check_cap(&founding.game, or_kept(voted, version), or_kept(tick_work, cap))?;
+    }
     if let Some(coming) = shelves.coming(&schedule, tick).filter(|&coming| coming != choice) {
-        let first_tick = coming.amendment.first_tick;
-        eprintln!("If adopted, this takes the place of {coming:.16} from tick {first_tick}.");
+        let coming = format!("{coming:.16} from tick {}", coming.amendment.first_tick);
+        match choice.module().is_some_and(|module| shelves.upload_calls_off(module, in_force)) {
+            true => eprintln!(
+                "Once a quorum has voted for this, {coming} is called off, even if the upload then \
+                 ends too late for this to be adopted."
+            ),
+            false => eprintln!("If adopted, this takes the place of {coming}."),
+        }
     }
     Ok(())
 }

@@ -1,4 +1,5 @@
-//! `hollowmere try-module`: shows a module's hash, and what it would have done in the world's newest ticks.
+//! `hollowmere try-module`: shows a module's hash, what it would have done in the world's newest ticks, and
+//! how its migrations would go.
 //!
 //! The command follows the world by itself, in a folder of its own. So a module that nobody has voted for
 //! never runs inside a witness.
@@ -80,7 +81,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         ..config
     };
     let node = &Node::open(program, follower)?;
-    let mut rehearsal = Rehearsal::new(node, candidate.module, version);
+    let mut rehearsal = Rehearsal::new(node, candidate, version);
     node.runner().start(async |context| {
         let peers = node.followed()?.peers();
         let config = node.witness_config(Role::Follower { peers })?;
@@ -109,6 +110,10 @@ async fn rehearse(rehearsal: &mut Rehearsal, handle: &Handle, count: usize) -> a
         if let Some(record) = handle.record(last).await {
             rehearsal.add(parent, saved, &record)?;
         }
+    }
+    while rehearsal.migrate()? {
+        // A signal can end a long migration.
+        tokio::task::yield_now().await;
     }
     Ok(())
 }

@@ -260,6 +260,49 @@ async fn a_world_on_the_module_of_version_4_votes_version_5_in_and_replays() {
     assert!(operators[0].run(step("replay")).await.contains(REPLAYED));
 }
 
+#[tokio::test]
+async fn the_world_that_0_2_0_left_takes_upgrade_4_and_version_6_and_replays() {
+    let home = tempfile::tempdir().unwrap();
+    let Some([ada, bram, cleo, _, eve, _, player]) = unpack("0.2.0", home.path()).await else {
+        return;
+    };
+    let mut seats = [ada, bram, cleo, eve];
+    seats.iter_mut().for_each(|node| node.start(step("run")));
+    join_all(seats.iter().map(vouches_if_asked)).await;
+    has_the_upgrade(&seats[0]).await;
+    let lower = "hollowmere amend --tick-work 26000 --first-tick 1000000";
+    seats[1].is_refused(lower, "version 5 of the rules can destroy the stakes").await;
+
+    let first_tick = agree_on_a_tick(&mut seats, 60).await;
+    let vote = "hollowmere amend --rules-version 6 --tick-work 26000 --first-tick $FIRST_TICK";
+    join_all(seats[1..].iter().map(|it| it.run(vote))).await;
+    runs(&seats[0], ModuleName::of(hollowmere_rules::MODULE).unwrap().hash).await;
+    join_all(seats.iter().map(|it| passes(it, first_tick))).await;
+    player.run("hollowmere look me").await;
+    assert!(seats[0].run(step("replay")).await.contains(REPLAYED));
+}
+
+#[tokio::test]
+async fn a_migration_is_rehearsed_to_its_end_and_shown_while_it_runs() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, hostile()).unwrap();
+    let flags =
+        format!("--module {} --rules-version 1 --bot-citizens 2000 --out", file.path().display());
+    let (home, mut operators) = founded_with(&step("assemble").replace("--out", &flags)).await;
+    start(&mut operators, step("run")).await;
+    has_the_upgrade(&operators[0]).await;
+
+    // The game has no entities but its citizens, and its migration fails for every other one.
+    publish(home.path(), &mut operators, &hostile());
+    let tried = operators[0].run(&format!("{} --ticks 2", step("try-module").trim())).await;
+    assert!(tried.contains("to version 2 reached 2000 entities"), "{tried}");
+    assert!(tried.contains("entities 0 differ\nbugs     1000 calls"), "{tried}");
+
+    agree_on_a_tick(&mut operators, 50).await;
+    join_all(operators[..3].iter().map(|it| it.run(step("amend-module")))).await;
+    says(&operators[3], "the migration to version 2 is under way, at entity").await;
+}
+
 /// A vote that `amend` would refuse to cast.
 async fn votes_for(operator: &Person, wasm: &[u8], version: u32, first_tick: u64) {
     let listen_public = operator.url.strip_prefix("http://").unwrap().parse().ok();
@@ -308,6 +351,10 @@ async fn a_wrong_huge_or_missing_module_is_refused_and_halts_nothing() {
         .run(&format!("mkdir data/state/modules; cp $MODULE data/state/modules/{lost}.wasm"))
         .await;
     says(&operators[3], "is adopted").await;
+
+    let other = "hollowmere amend --first-tick 99999 --rules-version 6";
+    assert!(operators[3].run(other).await.contains("is called off, even if the upload"));
+    operators[3].run(step("against")).await;
 
     // A quorum adopts one that is invalid, in its place.
     let first_tick = agree_on_a_tick(&mut operators, 35).await;
