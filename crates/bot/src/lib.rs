@@ -282,11 +282,15 @@ impl Bot {
 
     /// A tick from history comes without the record, so this goes on to one that brings it.
     async fn read_record(&mut self) -> Result<(), Error> {
-        while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
+        while self.player.client().record_ahead().is_none()
+            && self.player.client().seen().is_some_and(|seen| seen.is_record_behind)
+        {
             self.player.ask_for_record();
             next_tick(&mut self.player).await?;
         }
-        if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
+        let client = self.player.client();
+        if let Some((_, record)) = client.record_ahead().or_else(|| client.seen()?.record.as_ref())
+        {
             // The citizen may have lapsed, and another taken its id.
             let account = Account::of_record(record).ok_or(Error::Stranger)?;
             let is_listed = account.keys.iter().any(|listed| listed.public == self.key);

@@ -13,7 +13,7 @@ use std::{ops::Range, sync::Arc};
 #[cfg_attr(test, derive(serde::Serialize))]
 pub struct LinkId(pub u32);
 
-/// I/O for the caller to do. At most two links are open at a time.
+/// I/O for the caller to do. At most two links are open at a time, and a third while the client stands in line.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     /// To be answered with `handle_connected` or `handle_closed`.
@@ -66,7 +66,8 @@ pub enum Event {
         tick: Tick,
         receipts: Vec<Receipt>,
     },
-    /// Exactly once for each action.
+    /// Exactly once for each action. A client that is far behind or stands in line learns a fate before its tick, and
+    /// then has a [record](crate::Client::record_ahead) that shows what the action did.
     Settled {
         action: Action,
         fate: Fate,

@@ -40,6 +40,15 @@ struct Sought {
     is_thorough: bool,
 }
 
+/// The next ticks to ask about, both included.
+#[derive(Clone, Copy)]
+pub struct Question {
+    pub from: Tick,
+    pub through: Tick,
+    /// Whether each tick must be proved, also one without receipts.
+    pub every_tick: bool,
+}
+
 impl Sought {
     fn is_long(&self) -> bool {
         self.ticks.end - self.ticks.start > SHORT_TICKS_MAX
@@ -64,14 +73,10 @@ impl Gaps {
         pending: impl Iterator<Item = &'a Action>,
     ) {
         let (before, after) = (keys(before).unwrap_or_default().0, keys(after));
-        // An account forgets a used number only in an action that comes more than an action's life later.
-        let kept =
-            after.as_ref().filter(|(_, acted_at)| *acted_at <= gap.start + Action::LIFE_TICKS);
-        let kept = kept.map(|(keys, _)| keys);
         if let Some((_, acted_at)) = &after {
             // No receipt is later than the citizen's last action.
             let ticks = gap.start..gap.end.min(acted_at.saturating_add(1));
-            let listed = kept.and_then(|after| used_since(&before, after));
+            let listed = kept(&after, gap.start).and_then(|after| used_since(&before, after));
             match listed.filter(|_| self.sought.len() < SOUGHT_MAX) {
                 Some(numbers) => {
                     for number in numbers.into_iter().filter(|number| !shown.contains(number)) {
@@ -81,14 +86,42 @@ impl Gaps {
                 None => self.seek(gap.start, None, ticks),
             }
         }
-        for action in pending {
-            // Only within the action's life is a number sure to be used at most once.
-            if kept.is_none_or(|after| window(after, action.key).is_used(action.sequence)) {
-                let (first, last) = action.life().into_inner();
-                let ticks = gap.start.max(first)..gap.end.min(last.saturating_add(1));
-                self.seek(gap.start, Some((action.key, action.sequence)), ticks);
-            }
+        pending.for_each(|action| self.seek_action(gap.start, gap.clone(), &after, action));
+    }
+
+    /// For ticks that the stream has not come to. Each action has its own first such tick, and `record` is that of
+    /// the tick `last`. All share one walk.
+    pub fn open_ahead<'a>(
+        &mut self,
+        last: Tick,
+        record: &[u8],
+        pending: impl Iterator<Item = (Tick, &'a Action)>,
+    ) {
+        let after = keys(record);
+        for (first, action) in pending {
+            self.seek_action(Tick(0), first..last.next(), &after, action);
         }
+    }
+
+    fn seek_action(
+        &mut self,
+        gap: Tick,
+        ticks: Range<Tick>,
+        after: &Option<Keys>,
+        action: &Action,
+    ) {
+        // Only within the action's life is a number sure to be used at most once.
+        let (first, last) = action.life().into_inner();
+        let ticks = ticks.start.max(first)..ticks.end.min(last.saturating_add(1));
+        let kept = kept(after, ticks.start);
+        if kept.is_none_or(|after| window(after, action.key).is_used(action.sequence)) {
+            self.seek(gap, Some((action.key, action.sequence)), ticks);
+        }
+    }
+
+    /// The action has its fate.
+    pub fn forget(&mut self, action: &Action) {
+        self.sought.retain(|sought| sought.number != Some((action.key, action.sequence)));
     }
 
     fn seek(&mut self, gap: Tick, number: Option<Number>, ticks: Range<Tick>) {
@@ -108,16 +141,29 @@ impl Gaps {
         self.sought.iter().all(Sought::is_long)
     }
 
-    /// The first and the last tick to ask for.
-    pub fn question(&self) -> Option<(Tick, Tick)> {
+    /// Whether any number is sought.
+    pub fn may_hold_any(&self) -> bool {
+        self.sought.iter().any(|sought| sought.number.is_some())
+    }
+
+    /// One question serves all numbers that are in the same pass through the same gap.
+    pub fn question(&self) -> Option<Question> {
         let first = self.sought.iter().min_by_key(|it| it.rank())?;
-        Some((first.next, if first.is_thorough { first.next } else { first.ticks.end - 1 }))
+        let pass = |it: &Sought| (it.is_long(), it.gap, it.is_thorough);
+        let ends = self.sought.iter().filter(|it| pass(it) == pass(first)).map(|it| it.ticks.end);
+        Some(Question { from: first.next, through: ends.max()? - 1, every_tick: first.is_thorough })
+    }
+
+    /// No earlier tick can be asked for again.
+    fn first_open(&self) -> Tick {
+        let first_of = |it: &Sought| if it.is_thorough { it.next } else { it.ticks.start };
+        self.sought.iter().map(first_of).min().unwrap_or(Tick::MAX)
     }
 
     /// `receipts` are proved to be all of the citizen's in `tick`, and the witness says that there are none from
     /// `from` up to there. Returns whether they are news.
     pub fn handle_answer(&mut self, from: Tick, tick: Tick, receipts: &[Receipt]) -> bool {
-        let is_news = !receipts.is_empty() && self.found.insert(tick);
+        let is_news = !receipts.is_empty() && tick >= self.first_open() && self.found.insert(tick);
         self.sought.retain_mut(|sought| {
             let is_it = |receipt: &Receipt| Some((receipt.key, receipt.sequence)) == sought.number;
             if sought.ticks.contains(&tick) && receipts.iter().any(is_it) {
@@ -133,16 +179,23 @@ impl Gaps {
             }
             sought.next < sought.ticks.end
         });
-        let first_of = |it: &Sought| if it.is_thorough { it.next } else { it.ticks.start };
-        let first = self.sought.iter().map(first_of).min();
-        self.found = self.found.split_off(&first.unwrap_or(Tick::MAX));
+        self.found = self.found.split_off(&self.first_open());
         is_news
     }
 }
 
-/// With the tick of the citizen's last action. `None` for a record that is no citizen's, such as a voter's: it
-/// proves nothing about numbers.
-fn keys(record: &[u8]) -> Option<(Vec<Key>, Tick)> {
+/// With the tick of the citizen's last action.
+type Keys = (Vec<Key>, Tick);
+
+/// The keys, if their windows show every number that was used from this tick on. An account forgets a used number only
+/// in an action that comes more than an action's life later.
+fn kept(after: &Option<Keys>, since: Tick) -> Option<&[Key]> {
+    let (keys, acted_at) = after.as_ref()?;
+    (*acted_at <= since + Action::LIFE_TICKS).then_some(keys)
+}
+
+/// `None` for a record that is no citizen's, such as a voter's: it proves nothing about numbers.
+fn keys(record: &[u8]) -> Option<Keys> {
     if record.is_empty() {
         return Some(Default::default());
     }
@@ -184,10 +237,11 @@ mod tests {
 
     const KEY: PublicKey = PublicKey([1; 32]);
 
-    /// What is asked of an honest witness, if no tick has a receipt.
+    /// What is recalled at an honest witness, if no tick has a receipt.
     fn questions(mut gaps: Gaps) -> Vec<(u64, u64)> {
         let mut asked = Vec::new();
-        while let Some((from, through)) = gaps.question() {
+        while let Some(Question { from, through, every_tick }) = gaps.question() {
+            let through = if every_tick { from } else { through };
             gaps.handle_answer(from, through, &[]);
             asked.push((from.0, through.0));
         }

@@ -5,12 +5,17 @@ use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, CrowdSize, EntityId,
     Founding, HandoverError, Hash, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
-    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
+    api::{
+        Follow, Recalled, SEARCH_TICKS_MAX, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS,
+    },
     area_of,
     merkle::Claim,
     named::NamedValues,
 };
-use std::sync::{Arc, PoisonError, RwLock};
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, PoisonError, RwLock},
+};
 
 /// One tick, with everything in it checked against the founding record.
 #[derive(Debug)]
@@ -252,6 +257,35 @@ impl Surroundings {
         let scenes = areas.into_iter().zip(scenes).collect();
         Ok((Self { centre, filter, citizen_count, scenes, leaves, meter }, census.wider))
     }
+}
+
+/// The ticks of an answer about `asked`, each with all of the citizen's receipts in it.
+pub fn verify_found(
+    found: Vec<Recalled>,
+    asked: RangeInclusive<Tick>,
+    citizen: EntityId,
+    founding: &Founding,
+    cache: Option<&CertificateCache>,
+) -> Result<Vec<(Tick, Vec<Receipt>)>, Lie> {
+    let ticks = || found.iter().map(|it| it.certificate.header.tick);
+    if !(1..=SEARCH_TICKS_MAX).contains(&(found.len() as u64))
+        || !ticks().is_sorted_by(|one, next| one < next)
+        || !ticks().all(|tick| asked.contains(&tick))
+    {
+        return Err(Lie::Malformed);
+    }
+    let (mut verified, mut vouched) = (Vec::new(), None);
+    for Recalled { certificate, receipts } in found.into_iter().rev() {
+        let header = certificate.header;
+        // Headers chain, so one certificate proves a run of ticks.
+        if vouched.replace(header.previous) != Some(header.state_hash()) {
+            verify_certificate(certificate, founding, cache)?;
+        }
+        receipts.verify(citizen, &header).map_err(|_| Lie::Receipts)?;
+        verified.push((header.tick, receipts.receipts));
+    }
+    verified.reverse();
+    Ok(verified)
 }
 
 pub fn verify_certificate(

@@ -804,10 +804,16 @@ impl Story {
         let area = Area { x: 1, y: 2 };
         let resume = api::Resume { after: Tick(3), centre: Some(area) };
         let refusal = |action, reason| hex(&Reply::Refusal(api::Refusal::new(action, reason)));
-        let Update { certificate, receipts, .. } = self.states[1].update(&self.committee, None);
+        let Update { certificate, receipts, record, .. } =
+            self.states[1].update(&self.committee, None);
+        let standing = api::Standing { certificate: certificate.clone(), record: record.unwrap() };
         let recalled = api::Recalled { certificate, receipts: receipts.unwrap() };
         json!({
-            "recalled: tick 2": hex(&Reply::Recalled(recalled)),
+            "recalled: tick 2": hex(&Reply::Recalled(recalled.clone())),
+            "found: tick 2": hex(&Reply::Found(vec![recalled])),
+            "standing: tick 2": hex(&Reply::Standing(standing)),
+            "inquire: citizen 5": hex(&api::Request::Inquire(ADA)),
+            "search: citizen 5, every tick from 2 to 9": hex(&api::Request::Search { citizen: ADA, from: Tick(2), through: Tick(9), every_tick: true }),
             "hello: ticks, every one": hello(Follow::Ticks, None, Tick::MAX),
             "hello: area 1,2": hello(Follow::Area(area), None, Tick(0)),
             "hello: citizen 5, after tick 3, centre 1,2, skip from 7": hello(Follow::Citizen(ADA), Some(resume), Tick(7)),

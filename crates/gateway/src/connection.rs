@@ -1,8 +1,8 @@
 //! A real player's connection: a WebSocket, and the gateway's limits on what is asked through it.
 
 use crate::{
-    Connection, Ended, Gateway, Message, OwnPast, Refusals, Sender, clock::now, converse,
-    limits::PATIENCE, named::Naming, occupancy::Visitor, socket::Socket,
+    Connection, Ended, Following, Gateway, Message, OwnPast, Refusals, Sender, clock::now,
+    converse, limits::PATIENCE, named::Naming, occupancy::Visitor, socket::Socket,
 };
 use futures::future::BoxFuture;
 use hollowmere_host::Budget;
@@ -145,6 +145,10 @@ impl Connection for Player {
             });
             task.join_next().await?.ok()?
         })
+    }
+
+    fn hold(&self, bytes: usize) -> Following {
+        Some(Box::new(self.visitor.hold(bytes as u64, &[])))
     }
 
     fn least_unix_ms(&self) -> u64 {

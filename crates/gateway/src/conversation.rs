@@ -1,20 +1,23 @@
 //! Listens to one player, and runs the errands of its stream. It writes nothing: [`Delivery`] does.
 
+mod inquiries;
 mod waits;
 
 use crate::{
-    Delivery, Following, Frame, Interest, OwnPast, Place, Refusals, Sender, Session, Wire,
+    Delivery, Following, Frame, Interest, OwnPast, Place, Question, Refusals, Sender, Session,
+    Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
 };
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick,
     api::{Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
     named::{Name, NamedState},
 };
+use inquiries::Inquiries;
 use std::{
     convert::Infallible,
     future::pending,
@@ -22,6 +25,9 @@ use std::{
 };
 use tokio::sync::{Notify, mpsc};
 use waits::{Doubted, Reading};
+
+/// Each takes about a kilobyte until it is sent.
+const STREAM_READS_MAX: usize = 16;
 
 /// What a conversation needs of the machine: a WebSocket with the gateway's limits on it, or the simulator's.
 pub trait Connection: Send {
@@ -53,6 +59,11 @@ pub trait Connection: Send {
         tick: Tick,
         citizen: Option<EntityId>,
     ) -> BoxFuture<'static, Option<OwnPast>>;
+
+    /// Counts so much of the gateway's memory against this connection, until the result is dropped.
+    fn hold(&self, _bytes: usize) -> Following {
+        None
+    }
 
     /// A Unix time in milliseconds that has surely passed.
     fn least_unix_ms(&self) -> u64;
@@ -102,7 +113,11 @@ struct Conversation<'a, C> {
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
     refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
     doubted: Doubted,
-    reading: Reading<'static, Option<OwnPast>>,
+    reading: Reading<STREAM_READS_MAX>,
+    /// The tick from history that the stream waits for.
+    awaited: Option<Tick>,
+    /// `None` until the first question, since most streams never ask one.
+    inquiries: Option<Box<Inquiries<'a>>>,
     /// Whether the feed knows which tick is the newest, for a newcomer.
     confirming: Option<BoxFuture<'static, bool>>,
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
@@ -121,7 +136,8 @@ enum Event {
     Doubted(Vec<u8>, bool),
     Confirmed(bool),
     Drained,
-    Past(Tick, Option<OwnPast>),
+    Past,
+    Inquired(Option<Box<Reply>>),
     Message(Message),
 }
 
@@ -144,6 +160,8 @@ pub async fn converse(
         refusals: mpsc::unbounded_channel(),
         doubted: Doubted::default(),
         reading: Reading::default(),
+        awaited: None,
+        inquiries: None,
         confirming: None,
         draining: None,
         is_stuffed: false,
@@ -180,11 +198,9 @@ impl<C: Connection> Conversation<'_, C> {
                     (self.draining, self.has_queued) = (None, true);
                     self.delivery.request(&self.stream);
                 }
-                Event::Past(tick, past) => {
-                    let unix_ms = self.connection.least_unix_ms();
-                    self.stream.state.lock().handle_past(tick, past, unix_ms);
-                    self.delivery.request(&self.stream);
-                }
+                Event::Past => self.read_past(),
+                Event::Inquired(None) => {}
+                Event::Inquired(Some(reply)) => self.answer(*reply)?,
                 Event::Message(message) => {
                     if !self.is_part_of_hello(&message) {
                         self.connection.pay_for_message().await?;
@@ -208,6 +224,10 @@ impl<C: Connection> Conversation<'_, C> {
     async fn next_event(&mut self) -> Result<Event, Ended> {
         let mut impatience = self.key.is_none().then(|| self.delivery.clock.sleep(PATIENCE));
         let listens = self.doubted.has_room() && self.confirming.is_none() && !self.is_stuffed;
+        let mut inquired = self.inquiries.as_mut().map(|inquiries| {
+            inquiries.go_on(self.delivery, self.connection);
+            inquiries.next().map(|reply| reply.map(Box::new)).boxed()
+        });
         Ok(tokio::select! {
             biased;
             () = self.stream.wake.notified() => Event::News,
@@ -216,7 +236,8 @@ impl<C: Connection> Conversation<'_, C> {
             is_current = if_any(&mut self.confirming) => Event::Confirmed(is_current),
             drained = if_any(&mut self.draining) => drained.map(|()| Event::Drained)?,
             // A busy player would never catch up if its messages came first. They get a turn during each read.
-            (tick, past) = self.reading.done() => Event::Past(tick, past),
+            () = self.reading.step() => Event::Past,
+            reply = if_any(&mut inquired) => Event::Inquired(reply),
             message = self.connection.receive(), if listens => Event::Message(message?),
             () = if_any(&mut impatience) => return Err(Ended::With(Goodbye::BadHello)),
         })
@@ -230,8 +251,8 @@ impl<C: Connection> Conversation<'_, C> {
         }
         match errand {
             Some(Errand::ReadPast(tick)) => {
-                let citizen = self.stream.state.lock().session.citizen();
-                self.reading.want(tick, || self.connection.read_past(tick, citizen));
+                self.awaited = Some(tick);
+                self.read_past();
             }
             Some(Errand::ProveNames(tick)) => {
                 if let Some(proved) = self.connection.prove_names(tick).await? {
@@ -242,6 +263,22 @@ impl<C: Connection> Conversation<'_, C> {
             None => {}
         }
         Ok(())
+    }
+
+    /// Hands over the awaited tick if it has come, and reads on towards those in memory.
+    fn read_past(&mut self) {
+        let Some(tick) = self.awaited else { return };
+        let citizen = self.stream.state.lock().session.citizen();
+        let recent = self.delivery.feed.ticks();
+        let later = tick.next().through(recent.newest_tick().unwrap_or(tick));
+        let old = later.take(STREAM_READS_MAX).take_while(|&it| recent.get(it).is_none());
+        let ticks = tick..=old.last().filter(|_| citizen.is_some()).unwrap_or(tick);
+        self.reading.want(citizen, &ticks, |tick| self.connection.read_past(tick, citizen));
+        if let Some(past) = self.reading.take(citizen, tick) {
+            self.awaited = None;
+            self.stream.state.lock().handle_past(tick, past, self.connection.least_unix_ms());
+            self.delivery.request(&self.stream);
+        }
     }
 
     fn handle_message(&mut self, message: Message) -> Result<(), Ended> {
@@ -255,6 +292,12 @@ impl<C: Connection> Conversation<'_, C> {
             Message::Control(answer) => {
                 self.owed_bytes += self.delivery.say_control(&self.stream, Frame::raw(answer));
             }
+        }
+        // What was read for a stream that has skipped since.
+        if self.reading.holds_ticks()
+            && !self.stream.state.lock().session.lacks_ticks(&*self.delivery.feed.ticks())
+        {
+            self.reading.forget();
         }
         let (load, now) = (|| self.delivery.feed.lane_load(), self.delivery.clock.now());
         let advice = self.place.as_mut().and_then(|place| place.poll(load, now));
@@ -274,7 +317,6 @@ impl<C: Connection> Conversation<'_, C> {
             Ok(Request::Filler) => None,
             Ok(Request::Hello(hello)) => return self.handle_hello(hello),
             Ok(request) => {
-                let is_recall = matches!(request, Request::Recall { .. });
                 let mut state = self.stream.state.lock();
                 let reply =
                     state.session.handle_request(request, true, &*self.delivery.feed.ticks());
@@ -282,14 +324,37 @@ impl<C: Connection> Conversation<'_, C> {
                     state.rename(!names.is_empty());
                     self.connection.rename(names);
                 }
+                let question = state.session.take_question();
                 drop(state);
-                if is_recall && reply.is_none() {
-                    self.delivery.request(&self.stream);
-                }
+                question.into_iter().for_each(|question| self.ask(question));
                 reply
             }
         };
         reply.map_or(Ok(()), |reply| self.say(reply))
+    }
+
+    fn ask(&mut self, question: Question) {
+        let inquiries = self.inquiries.get_or_insert_default();
+        match question {
+            Question::Standing(citizen) => {
+                inquiries.inquire(citizen, self.delivery, self.connection.sender());
+            }
+            Question::Search(search) => inquiries.search(search, self.delivery),
+        }
+    }
+
+    /// The reply is paid for. It passes the ticks that the stream lacks, but not the hand-overs.
+    fn answer(&mut self, reply: Reply) -> Result<(), Ended> {
+        loop {
+            let handover = self.stream.state.lock().session.poll_handover();
+            let Some(handover) = handover else { break };
+            self.say(handover)?;
+        }
+        match reply {
+            Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
+            reply => self.delivery.say_paid(&self.stream, Frame::new(&reply)),
+        }
+        Ok(())
     }
 
     /// Takes no lock that a round needs.
@@ -396,7 +461,7 @@ impl<C> Drop for Conversation<'_, C> {
     }
 }
 
-async fn if_any<T>(future: &mut Option<BoxFuture<'static, T>>) -> T {
+async fn if_any<T>(future: &mut Option<BoxFuture<'_, T>>) -> T {
     match future {
         Some(future) => future.await,
         None => pending().await,

@@ -41,6 +41,7 @@ mod nap;
 mod occupancy;
 mod origin;
 mod places;
+mod search;
 mod server;
 mod session;
 mod shaper;
@@ -65,6 +66,7 @@ pub use http::{
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
+pub use search::{Search, standing};
 pub use server::{Config, Gateway, Load, Serving, Spectators};
-pub use session::{LeanScenes, Next, OwnPast, Session};
+pub use session::{LeanScenes, Next, OwnPast, Question, Session};
 pub use source::*;

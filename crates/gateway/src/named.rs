@@ -8,6 +8,7 @@ use crate::{
     occupancy::{Held, Visitor},
 };
 use bytes::Bytes;
+use futures::future::try_join_all;
 use hollowmere_protocol::{
     EntityId, Hash, Tick,
     api::Goodbye,
@@ -131,41 +132,45 @@ impl Naming {
         }
         feed.fetch(tick, &ids, sender).await;
         self.entity_slots = gateway.named.entities(tick, &self.names);
-        let (mut siblings, mut entities) = (Vec::new(), BTreeMap::new());
-        for ((id, has_pages), slot) in ids_of(&self.names).zip(&self.entity_slots) {
-            let last = self.last.entities.get(&id);
-            let prove = || async move {
-                let proof = feed.ticks().get(tick).filter(|it| it.knows(id))?.prove_entity(id);
-                let same = last.filter(|it| it.pages_hash() == proof.pages);
+        // At a relay each of these is a round trip, so all hashes are asked for at once, and then all pages.
+        let last = &self.last;
+        let proving = ids_of(&self.names).zip(&self.entity_slots).map(|((id, has_pages), slot)| {
+            slot.get_or_try_init(move || async move {
+                let proof =
+                    feed.ticks().get(tick).filter(|it| it.knows(id)).ok_or(())?.prove_entity(id);
+                let same = last.entities.get(&id).filter(|it| it.pages_hash() == proof.pages);
                 let hashes = match same.and_then(|it| it.page_hashes.as_ref()) {
                     _ if !has_pages => None,
                     Some(hashes) => Some(hashes.clone()),
-                    None => Some(feed.page_hashes(tick, id, sender).await?),
+                    None => Some(feed.page_hashes(tick, id, sender).await.ok_or(())?),
                 };
                 gateway.counters.named_proofs.fetch_add(1, Relaxed);
                 let entity = NamedEntity::new(proof.record, proof.pages, hashes).into();
-                Some(Proved { entity, siblings: Siblings::new(id, &proof.proof) })
-            };
-            let proved = slot.get_or_try_init(|| async { prove().await.ok_or(()) }).await.ok()?;
-            siblings.push(&proved.siblings);
-            entities.insert(id, proved.entity.clone());
-        }
-        let proof = Siblings::join(&ids, |place| siblings[place]);
+                Ok::<_, ()>(Proved { entity, siblings: Siblings::new(id, &proof.proof) })
+            })
+        });
+        let proved = try_join_all(Vec::from_iter(proving)).await.ok()?;
+        let proof = Siblings::join(&ids, |place| &proved[place].siblings);
+        let entities =
+            BTreeMap::from_iter(ids.iter().zip(proved).map(|(&id, it)| (id, it.entity.clone())));
 
-        let mut pages = BTreeMap::new();
-        self.page_slots.clear();
+        let (mut pages, mut lacking) = (BTreeMap::new(), Vec::new());
         for &Name { entity: id, page } in &self.names {
             let Some(number) = page else { continue };
             let Some(hash) = entities[&id].page_hash(number) else { continue };
-            if let Some(page) = self.last.pages.get(&hash) {
-                pages.insert(hash, page.clone());
-                continue;
+            match last.pages.get(&hash) {
+                Some(page) => _ = pages.insert(hash, page.clone()),
+                None => lacking.push((id, number, hash)),
             }
-            let slot = gateway.named.page(tick, hash);
-            let read = || async { feed.page(tick, (id, number, hash), sender).await.ok_or(()) };
-            pages.insert(hash, slot.get_or_try_init(read).await.ok()?.clone());
-            self.page_slots.push(slot);
         }
+        self.page_slots = lacking.iter().map(|it| gateway.named.page(tick, it.2)).collect();
+        let reading = lacking.iter().zip(&self.page_slots).map(|(&page, slot)| {
+            slot.get_or_try_init(
+                move || async move { feed.page(tick, page, sender).await.ok_or(()) },
+            )
+        });
+        let read = try_join_all(Vec::from_iter(reading)).await.ok()?;
+        pages.extend(lacking.iter().zip(read).map(|(it, page)| (it.2, page.clone())));
         Some(NamedState { names: self.names.clone(), entities, pages, proof })
     }
 }

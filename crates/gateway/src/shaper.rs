@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 
-/// Class, network, address and connection. Each has one piece waiting at most.
+/// Class, network, address and connection.
 type Path = [u64; 4];
 
 const STREAM: u64 = 0;
@@ -167,16 +167,19 @@ impl Shaper {
     }
 
     async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
-        let (path, now) = ([class, network, address, connection], now());
-        if self.schedule.lock().try_pay(path, cost, now) {
-            return;
+        let path = [class, network, address, connection];
+        while !self.schedule.lock().try_pay(path, cost, now()) {
+            let (call, paid) = oneshot::channel();
+            self.schedule.lock().push(path, cost, call, now());
+            let queued = Queued(self, path);
+            self.pushed.notify_one();
+            // A piece that is given up takes the others of its path out of the schedule too.
+            let is_paid = paid.await.is_ok();
+            std::mem::forget(queued);
+            if is_paid {
+                return;
+            }
         }
-        let (call, paid) = oneshot::channel();
-        self.schedule.lock().push(path, cost, call, now);
-        let queued = Queued(self, path);
-        self.pushed.notify_one();
-        let _ = paid.await;
-        std::mem::forget(queued);
     }
 
     /// Calls those who wait, for ever.

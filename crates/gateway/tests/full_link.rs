@@ -6,7 +6,7 @@ use futures::future::join_all;
 use hollowmere_gateway::{Limits, Serving};
 use hollowmere_protocol::{
     Area, Tick,
-    api::{Follow, Hello, Reply, Request, Update, YOUNG_TICKS},
+    api::{Follow, Hello, Recalled, Reply, Request, Update, YOUNG_TICKS},
     named::Name,
 };
 use hollowmere_rules::Verb;
@@ -187,6 +187,65 @@ async fn streams_whose_names_wait_for_the_link_skip_no_tick() {
         }
     };
     tokio::join!(join_all(streams.iter_mut().map(read)), gather_and_talk(&backstage, LAST));
+}
+
+/// While many others trail, one who was away since tick 1 returns, and sends these
+/// requests. Returns what it is sent in the next 10 s, and the newest tick by then.
+async fn return_to_a_full_link(requests: fn(Hello) -> Vec<Request>) -> (Vec<Reply>, Tick) {
+    const AWAY: u64 = 22;
+    let (backstage, serving) = serve(1);
+    for citizen in 1..=200 {
+        let mut other = enter(&backstage, &serving, citizen, Follow::Citizen(citizen)).await;
+        tokio::spawn(
+            async move { while futures::StreamExt::next(&mut other.0).await.is_some() {} },
+        );
+    }
+    let come_back = async {
+        tokio::time::sleep(Duration::from_millis(500 * AWAY)).await;
+        let mut stream = Raw::open_from(&serving, "10.9.9.1").await.unwrap();
+        for request in requests(backstage.hello(Follow::Citizen(0), Some(Tick(1)))) {
+            stream.send(request).await;
+        }
+        let mut replies = Vec::new();
+        let read = async {
+            while let Some(reply) = stream.reply().await {
+                replies.push(reply);
+            }
+        };
+        let _ = tokio::time::timeout(Duration::from_secs(10), read).await;
+        (replies, backstage.stage.lock().newest())
+    };
+    tokio::join!(come_back, gather_and_talk(&backstage, AWAY + 21)).0
+}
+
+async fn is_trailing_soon_after_its_return(requests: fn(Hello) -> Vec<Request>) {
+    let (replies, newest) = return_to_a_full_link(requests).await;
+    let Some(Reply::Update(last)) = replies.last() else { panic!("no tick came") };
+    let lag = newest.since(last.certificate.header.tick);
+    assert!(lag <= YOUNG_TICKS + 3, "{lag} ticks behind");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_player_whose_skip_waits_for_the_link_gets_the_ticks_that_it_missed() {
+    let may_skip = |hello| vec![Request::Hello(Hello { skip_from: Tick(0), ..hello })];
+    is_trailing_soon_after_its_return(may_skip).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_player_who_spares_every_tick_gains_on_the_world_on_a_full_link() {
+    is_trailing_soon_after_its_return(|hello| vec![Request::Hello(hello)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn questions_about_fates_are_answered_on_a_full_link_while_the_stream_lacks_ticks() {
+    let ask = |hello| {
+        let recall = Request::Recall { from: Tick(2), through: Tick(12) };
+        vec![Request::Hello(hello), Request::Inquire(0), recall]
+    };
+    let (replies, _) = return_to_a_full_link(ask).await;
+    let is_it = |it: &Recalled| it.certificate.header.tick == Tick(2);
+    assert!(replies.iter().any(|it| matches!(it, Reply::Recalled(it) if is_it(it))), "no recall");
+    assert!(replies.iter().any(|it| matches!(it, Reply::Standing(_))));
 }
 
 /// Known issue: see `journal/bugs/heavy-streams-on-a-full-link.md`.

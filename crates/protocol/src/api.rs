@@ -1,6 +1,7 @@
 //! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
 //!
-//! Only an [`Update`], a [`Named`], a [`Recalled`] and a [`Handover`] prove anything. A status, a refusal and a goodbye are one witness's advice.
+//! Only an [`Update`], a [`Named`], a [`Recalled`], a [`Standing`] and a [`Handover`] prove anything.
+//! A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
     Action, ActionId, Area, Certificate, EntityId, EntityProof, Handover, Hash, ReceiptsProof,
@@ -29,6 +30,8 @@ pub const HEARTBEAT_MS: u64 = 800;
 pub const YOUNG_TICKS: u64 = 6;
 /// A stream that is this many ticks behind goes on with the newest, so being behind has a bounded cost.
 pub const SKIP_TICKS: u64 = 16;
+/// One recall or search goes through no more ticks than this.
+pub const SEARCH_TICKS_MAX: u64 = 128;
 
 /// See [`Reply::Filler`].
 pub const FILLED_ACTIONS: u8 = 8;
@@ -63,6 +66,16 @@ pub enum Request {
     Lean,
     /// Means nothing, and gets no answer. See [`Reply::Filler`].
     Filler,
+    /// Asks for this citizen's [`Standing`], with or without a hello. An older gateway refuses it as malformed, and goes on.
+    Inquire(EntityId),
+    /// Asks for all of these ticks in which the citizen has receipts, or for every one, with or without a hello. The answer
+    /// is a [`Reply::Found`]. It replaces an open recall or search. Only a gateway that has sent a [`Standing`] knows it.
+    Search {
+        citizen: EntityId,
+        from: Tick,
+        through: Tick,
+        every_tick: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -143,6 +156,9 @@ pub enum Reply {
     /// is lost, TCP then learns so in one round trip, without a timeout. For the same reason the player
     /// follows each of its next [`FILLED_ACTIONS`] actions with a [`Request::Filler`].
     Filler = 11,
+    Standing(Standing) = 12,
+    /// The answer to a search: at least one tick of its range, rising. The last is as far as the witness has come.
+    Found(Vec<Recalled>) = 13,
 }
 
 /// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].
@@ -168,6 +184,13 @@ impl Wait {
 pub struct Recalled {
     pub certificate: Certificate,
     pub receipts: ReceiptsProof,
+}
+
+/// A citizen's record in the witness's newest tick. It shows which numbers were used in the ticks that a player lacks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Standing {
+    pub certificate: Certificate,
+    pub record: EntityProof,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -1,17 +1,10 @@
-//! What a verified tick settles, and the search of ticks that were skipped.
+//! What a verified tick or record settles.
 
 use super::{Client, Pending};
-use crate::{Event, Lie, LinkId, Now, Seen, policy::Input, verify::verify_certificate};
-use hollowmere_protocol::{
-    Fate, Receipt, Tick,
-    api::{Follow, Recalled, Request},
-};
-use std::{sync::Arc, time::Duration};
-
-/// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
-const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
-/// A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile.
-const RECALL_STRIDE_TICKS: u64 = 32;
+use crate::{Event, Now, Seen, policy::Input};
+use bytes::Bytes;
+use hollowmere_protocol::{Fate, Receipt, Tick};
+use std::sync::Arc;
 
 impl Client {
     pub(super) fn handle_tick(&mut self, seen: Seen, now: Now) {
@@ -40,15 +33,31 @@ impl Client {
         self.settle(tick, &seen.receipts, now);
     }
 
-    /// `receipts` are all of the citizen's in `tick`.
-    fn settle(&mut self, tick: Tick, receipts: &[Receipt], now: Now) {
+    /// Takes the citizen's record in a tick that the stream may not have come to. Returns whether that is news.
+    pub(super) fn look_ahead(&mut self, tick: Tick, record: Bytes, now: Now) -> bool {
+        let last = self.last_tick().expect("an action was signed");
+        if tick <= self.standing.as_ref().map_or(last, |(known, _)| last.max(*known)) {
+            return false;
+        }
+        let pending = self.pending.iter().map(|it| (last.max(it.looked_through) + 1, &it.action));
+        self.ahead.open_ahead(tick, &record, pending);
+        self.pending.iter_mut().for_each(|pending| pending.looked_through = tick);
+        self.standing = Some((tick, record));
+        self.settle(tick, &[], now);
+        true
+    }
+
+    /// `receipts` are the citizen's in `tick`.
+    pub(super) fn settle(&mut self, tick: Tick, receipts: &[Receipt], now: Now) {
         let last = self.last_tick().expect("a tick has come");
         let mut at = 0;
-        while let Some(Pending { action, .. }) = self.pending.get(at) {
+        while let Some(Pending { action, looked_through, .. }) = self.pending.get(at) {
             let fate = match Fate::in_tick(action, tick, receipts) {
                 // One tick proves no expiry after a gap.
                 None | Some(Fate::Expired { .. }) => {
-                    let is_over = action.expiry <= last && !self.gaps.may_hold(action);
+                    let is_passed = action.expiry <= last
+                        || action.expiry <= *looked_through && !self.ahead.may_hold(action);
+                    let is_over = is_passed && !self.gaps.may_hold(action);
                     is_over.then_some(Fate::Expired { tick: action.expiry })
                 }
                 fate => fate,
@@ -58,54 +67,10 @@ impl Client {
                 continue;
             };
             let Pending { number, action, .. } = self.pending.remove(at);
+            self.ahead.forget(&action);
             let is_expired = matches!(fate, Fate::Expired { .. });
             self.tell(Input::Settled { action: number, is_expired }, now);
             self.events.push_back(Event::Settled { action, fate });
         }
-    }
-
-    pub(super) fn ask_about_gaps(&mut self, now: Now) {
-        if self.recalling_since.is_some_and(|at| now.instant >= at + RECALL_TIME_MAX) {
-            self.tell(Input::Unhelpful, now);
-        }
-        let Some((own, _)) = self.policy.own() else { return };
-        if self.recall.is_some_and(|(link, ..)| link == own) {
-            return;
-        }
-        self.recall = self.gaps.question().map(|(from, through)| (own, from, through));
-        match self.recall {
-            Some((_, from, through)) => {
-                self.recalling_since.get_or_insert(now.instant);
-                self.request(own, &Request::Recall { from, through });
-            }
-            None => self.recalling_since = None,
-        }
-    }
-
-    pub(super) fn handle_recalled(
-        &mut self,
-        id: LinkId,
-        recalled: Recalled,
-        now: Now,
-    ) -> Result<(), Lie> {
-        let tick = recalled.certificate.header.tick;
-        let asked = self
-            .recall
-            .take_if(|&mut (link, from, through)| link == id && (from..=through).contains(&tick));
-        let (Some((_, from, _)), Follow::Citizen(citizen)) = (asked, self.config.follow) else {
-            return Err(Lie::Malformed);
-        };
-        let cache = self.config.certificates.as_deref();
-        let certified = verify_certificate(recalled.certificate, &self.founding, cache)?;
-        recalled.receipts.verify(citizen, &certified.header).map_err(|_| Lie::Receipts)?;
-        let receipts = recalled.receipts.receipts;
-        if self.gaps.is_long() && tick.0 - tick.0 % RECALL_STRIDE_TICKS >= from.0 {
-            self.recalling_since = None;
-        }
-        if self.gaps.handle_answer(from, tick, &receipts) {
-            self.events.push_back(Event::Recalled { tick, receipts: receipts.clone() });
-        }
-        self.settle(tick, &receipts, now);
-        Ok(())
     }
 }

@@ -49,7 +49,9 @@ impl Client {
     }
 
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Now) {
-        if let Err(trouble) = self.read(link, frame, now) {
+        if self.inquiry.is_side(link) {
+            self.handle_side_frame(link, frame, now);
+        } else if let Err(trouble) = self.read(link, frame, now) {
             self.withheld = self.withheld.saturating_add((trouble == Trouble::Withholding).into());
             self.give_up(link, trouble, now);
         }
@@ -66,15 +68,17 @@ impl Client {
                 None => Input::Heard { link },
             },
             Reply::Refusal(_) if wire.skip_from.is_none() => Input::Heard { link },
-            // An older gateway's answer to `Request::Lean`.
-            Reply::Refusal(Refusal { action: None, .. }) if !wire.has_answered => {
+            // An older gateway's answer to `Request::Lean` or `Request::Inquire`.
+            Reply::Refusal(Refusal { action: None, .. })
+                if !wire.has_answered || std::mem::take(&mut wire.has_inquired) =>
+            {
                 Input::Heard { link }
             }
             _ if wire.skip_from.is_none() => return Err(Trouble::Closed),
             Reply::Update(update) => self.handle_update(link, update, frame.len(), now)?,
             Reply::Packed(_) => unreachable!("it was unpacked"),
             Reply::Status(status) => {
-                wire.has_answered = true;
+                (wire.has_answered, wire.newest) = (true, status.newest);
                 if self.last_tick().is_some_and(|last| status.newest <= last) {
                     self.stalled.insert(gateway);
                 } else {
@@ -84,7 +88,15 @@ impl Client {
             }
             Reply::Refusal(refusal) => self.handle_refusal(link, refusal),
             Reply::Recalled(recalled) => {
-                self.handle_recalled(link, recalled, now).map_err(Trouble::Lied)?;
+                self.handle_found(link, vec![recalled], now).map_err(Trouble::Lied)?;
+                Input::Heard { link }
+            }
+            Reply::Found(found) => {
+                self.handle_found(link, found, now).map_err(Trouble::Lied)?;
+                Input::Heard { link }
+            }
+            Reply::Standing(standing) => {
+                self.handle_standing(link, standing, now).map_err(Trouble::Lied)?;
                 Input::Heard { link }
             }
             Reply::Handover(handover) => {

@@ -4,6 +4,7 @@
 mod fates;
 mod frames;
 mod health;
+mod inquiry;
 mod named;
 mod signing;
 
@@ -38,6 +39,10 @@ struct Wire {
     /// What its hello said. `None` if it has said none.
     skip_from: Option<Tick>,
     has_answered: bool,
+    /// Whether it may still refuse an inquiry.
+    has_inquired: bool,
+    /// By its last status.
+    newest: Tick,
     /// Whether it was asked for the citizen's record, and has sent none since.
     owes_record: bool,
     /// So many more actions are followed by a [`Request::Filler`].
@@ -58,6 +63,8 @@ struct Pending {
     id: ActionId,
     action: Action,
     give_up_at: Instant,
+    /// Up to this tick, any receipt of its number that the stream has not shown is sought.
+    looked_through: Tick,
 }
 
 /// To drive it: feed it with the `handle_*` calls and [`Self::act`]. After each, drain
@@ -73,10 +80,10 @@ pub struct Client {
     pending: Vec<Pending>,
     signed: ActionNumber,
     gaps: Gaps,
-    /// The open question about a gap: to which link, and its first and last tick.
-    recall: Option<(LinkId, Tick, Tick)>,
-    /// Since when the own witness has had such questions.
-    recalling_since: Option<Instant>,
+    /// The same for ticks that the stream has not come to, and the record that showed what is sought there.
+    ahead: Gaps,
+    standing: Option<(Tick, Bytes)>,
+    inquiry: inquiry::Inquiry,
     /// The numbers of the receipts that came without the record, in ticks from history.
     unrecorded: Vec<Number>,
     events: VecDeque<Event>,
@@ -140,8 +147,9 @@ impl Client {
             pending: Vec::new(),
             signed: 0,
             gaps: Gaps::default(),
-            recall: None,
-            recalling_since: None,
+            ahead: Gaps::default(),
+            standing: None,
+            inquiry: inquiry::Inquiry::default(),
             unrecorded: Vec::new(),
             events: VecDeque::new(),
             seen: None,
@@ -184,6 +192,12 @@ impl Client {
     /// The newest verified tick.
     pub fn seen(&self) -> Option<&Arc<Seen>> {
         self.seen.as_ref()
+    }
+
+    /// The citizen's record and its tick, if that is later than [`Self::seen`]. A client that is far behind or stands in
+    /// line learns its fates from such records, before their ticks.
+    pub fn record_ahead(&self) -> Option<&(Tick, Bytes)> {
+        self.standing.as_ref().filter(|(tick, _)| Some(*tick) > self.last_tick())
     }
 
     pub fn health(&self) -> Health {
@@ -249,7 +263,8 @@ impl Client {
             return Instant::MAX;
         }
         let wake_at = self.policy.wake_at(small(self.now.instant.as_ms()));
-        self.health_changes_at().min(Instant::from_ms(wake_at.max(0) as u64))
+        let wake_at = Instant::from_ms(wake_at.max(0) as u64);
+        self.health_changes_at().min(self.inquiry_due_at()).min(wake_at)
     }
 
     /// Harmless if it comes early.
@@ -260,19 +275,25 @@ impl Client {
     }
 
     pub fn handle_connected(&mut self, link: LinkId, now: Now) {
-        self.tell(Input::Opened { link }, now);
+        match self.inquiry.is_side(link) {
+            true => self.handle_side_connected(link),
+            false => self.tell(Input::Opened { link }, now),
+        }
     }
 
     /// The connection ended, or could not be made.
     pub fn handle_closed(&mut self, link: LinkId, now: Now) {
-        self.give_up(link, Trouble::Closed, now);
+        match self.inquiry.is_side(link) {
+            true => self.close_side(true),
+            false => self.give_up(link, Trouble::Closed, now),
+        }
         self.take_stock(now);
     }
 
     fn take_stock(&mut self, now: Now) {
         if !self.has_ended() {
             self.now = now;
-            self.ask_about_gaps(now);
+            self.ask_about_fates(now);
             self.find_health(now);
         }
     }
@@ -318,6 +339,8 @@ impl Client {
                     gateway,
                     skip_from,
                     has_answered: false,
+                    has_inquired: false,
+                    newest: Tick(0),
                     owes_record: false,
                     fillers_owed: 0,
                     next,
@@ -348,7 +371,7 @@ impl Client {
                 self.commands.push_back(Command::Close { link });
             }
             Output::Joined { gateway } => {
-                self.recalling_since = None;
+                (self.inquiry.searching_since, self.inquiry.failed_at) = (None, None);
                 self.places.clear();
                 self.events.push_back(Event::Joined(gateway));
             }
@@ -377,6 +400,7 @@ impl Client {
 
     pub(crate) fn end(&mut self, health: Health) {
         self.commands.extend(self.wires.drain(..).map(|wire| Command::Close { link: wire.id }));
+        self.close_side(false);
         self.health = health;
         self.events.push_back(Event::Health(self.health));
     }

@@ -128,7 +128,14 @@ impl Client {
         self.signed += 1;
         let (number, first_tick) = (self.signed, *action.life().start());
         let has_begun = self.reached().is_some_and(|(tick, _)| first_tick <= tick + 1);
-        self.pending.push(Pending { number, id: action.id(), action: action.clone(), give_up_at });
+        let (id, looked_through) = (action.id(), Tick(0));
+        self.pending.push(Pending {
+            number,
+            id,
+            action: action.clone(),
+            give_up_at,
+            looked_through,
+        });
         let act = Input::Act {
             action: number,
             is_urgent: changes_keys(&action.verb),

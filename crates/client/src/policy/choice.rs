@@ -72,6 +72,12 @@ impl Choice {
         self.order.retain(|&other| other != gateway);
     }
 
+    /// The next by number that has not lied, and the first after the last.
+    pub fn after(&self, gateway: Gateway) -> Option<Gateway> {
+        let rank = |it: &Gateway| (self.liars.contains(it), *it <= gateway, *it);
+        self.order.iter().copied().min_by_key(rank)
+    }
+
     pub fn count(&self) -> i64 {
         self.order.len() as i64
     }

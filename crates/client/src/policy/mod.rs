@@ -268,6 +268,11 @@ impl Policy {
         self.links.is_line_halted()
     }
 
+    /// The next in a fixed circle of all gateways.
+    pub fn gateway_after(&self, gateway: Gateway) -> Option<Gateway> {
+        self.links.choice.after(gateway)
+    }
+
     pub fn gateway_count(&self) -> usize {
         self.links.choice.count() as usize
     }

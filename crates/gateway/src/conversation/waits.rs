@@ -1,9 +1,12 @@
 //! What a conversation waits for while it goes on listening.
 
-use crate::{Feed, door::rests_on_a_tick};
-use futures::future::BoxFuture;
-use hollowmere_protocol::{Tick, api::Reply};
-use std::collections::VecDeque;
+use crate::{Feed, OwnPast, door::rests_on_a_tick};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use hollowmere_protocol::{EntityId, Tick, api::Reply};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 /// The frames of one stream whose refusal a later tick could undo. Each is handled again once the
 /// feed has confirmed its ticks, and the stream goes on meanwhile.
@@ -35,23 +38,62 @@ impl Doubted {
     }
 }
 
-/// The one tick of history that a session waits for, while its driver goes on serving the present.
+/// One citizen's next few ticks from history, which are read while the conversation goes on serving the present.
+///
+/// History and relays serve all open reads in sweeps. A reader that asked for each tick only once it had the one before
+/// would be passed by every sweep.
 #[derive(Default)]
-pub(super) struct Reading<'a, T>(Option<(Tick, BoxFuture<'a, T>)>);
+pub(super) struct Reading<const OPEN_MAX: usize> {
+    /// With the result, once there is one.
+    wanted: BTreeMap<Key, Option<Option<OwnPast>>>,
+    /// A read that is no longer wanted goes on, and counts. So a change of mind brings no more work.
+    open: FuturesUnordered<BoxFuture<'static, (Key, Option<OwnPast>)>>,
+}
 
-impl<'a, T> Reading<'a, T> {
-    /// Calls `read` unless this tick is being read already, which would lose its place in history's queue.
-    pub fn want(&mut self, tick: Tick, read: impl FnOnce() -> BoxFuture<'a, T>) {
-        if self.0.as_ref().is_none_or(|(wanted, _)| *wanted != tick) {
-            self.0 = Some((tick, read()));
+type Key = (Option<EntityId>, Tick);
+
+impl<const OPEN_MAX: usize> Reading<OPEN_MAX> {
+    /// Forgets all other ticks. Calls `read` for the first of these that are not being read already.
+    pub fn want(
+        &mut self,
+        citizen: Option<EntityId>,
+        ticks: &RangeInclusive<Tick>,
+        mut read: impl FnMut(Tick) -> BoxFuture<'static, Option<OwnPast>>,
+    ) {
+        let last = ticks.start().saturating_add(OPEN_MAX as u64 - 1).min(*ticks.end());
+        let near = *ticks.start()..=last;
+        self.wanted.retain(|(of, tick), _| *of == citizen && near.contains(tick));
+        for key in ticks.start().through(last).map(|tick| (citizen, tick)) {
+            if self.open.len() < OPEN_MAX && !self.wanted.contains_key(&key) {
+                self.wanted.insert(key, None);
+                self.open.push(read(key.1).map(move |past| (key, past)).boxed());
+            }
         }
     }
 
-    /// Never resolves while nothing is wanted. Safe to cancel.
-    pub async fn done(&mut self) -> (Tick, T) {
-        let Some((tick, read)) = &mut self.0 else { return std::future::pending().await };
-        let done = (*tick, read.await);
-        self.0 = None;
-        done
+    pub fn holds_ticks(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
+    pub fn forget(&mut self) {
+        self.wanted.clear();
+    }
+
+    /// What history gave for this tick, if its read has ended.
+    pub fn take(&mut self, citizen: Option<EntityId>, tick: Tick) -> Option<Option<OwnPast>> {
+        self.wanted.get(&(citizen, tick))?.as_ref()?;
+        self.wanted.remove(&(citizen, tick))?
+    }
+
+    /// Resolves when reads have ended, and never while none is open. Safe to cancel.
+    pub async fn step(&mut self) {
+        if self.open.is_empty() {
+            return std::future::pending().await;
+        }
+        let mut ended = self.open.next().await;
+        while let Some((key, past)) = ended {
+            self.wanted.entry(key).and_modify(|slot| *slot = Some(past));
+            ended = self.open.next().now_or_never().flatten();
+        }
     }
 }

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{Frame, Pace, Ticks, broadcast::Snapshot, limits::UPDATE_BYTES};
 use hollowmere_host::time::Instant;
+use hollowmere_protocol::api::YOUNG_TICKS;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -86,8 +87,13 @@ impl Delivery {
         state.session.keep_up(recent);
         state.push_postponed(&mut pen.frame);
         let (before, half_tick) = (pen.frame.len(), self.feed.founding().tick_length() / 2);
+        let skip_wait = half_tick * 2 * YOUNG_TICKS as u32;
         let has_waited = state.ticket.is_some_and(|(_, since)| since + half_tick <= pen.now);
         let trails = has_waited && !stream.is_running();
+        state.is_starved |= trails;
+        if trails && state.ticket.is_some_and(|(_, since)| since + skip_wait <= pen.now) {
+            state.session.give_up_skip(recent);
+        }
         let trailing = if trails { self.trail(state, &mut pen.frame, recent) } else { 0 };
         let is_over_its_rate = state.credit_bytes == 0
             && state.session.lacks_ticks(recent)
@@ -131,7 +137,11 @@ impl Delivery {
                 self.end_login(stream, state);
             }
             state.push_postponed(&mut pen.frame);
-            let (count, stop) = stream.fill(state, &mut pen.frame, &pen.ticks, true);
+            let (mut count, stop) = stream.fill(state, &mut pen.frame, &pen.ticks, true);
+            // By the next round, the oldest tick in memory would be history too.
+            if turn.class == Class::Fates && state.outbox.ended().is_none() {
+                count += self.trail(state, &mut pen.frame, &*pen.ticks.recent);
+            }
             self.counters.updates.fetch_add(count, Relaxed);
             self.send(stream, state, stop, pen)
         } else {
@@ -162,8 +172,7 @@ impl Delivery {
         }
         pen.written += state.outbox.flush(pen.limit) as u64;
         let recent = &*pen.ticks.recent;
-        let is_due = state.session.lacks_ticks(recent) || state.session.is_recalling();
-        let stop = if is_due { Stop::Ticket } else { Stop::Done };
+        let stop = if state.session.lacks_ticks(recent) { Stop::Ticket } else { Stop::Done };
         self.go_on(stream, state, stop, recent);
     }
 

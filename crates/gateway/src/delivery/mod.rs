@@ -10,6 +10,8 @@
 //! 3. So do the heaviest running streams, if a round does not reach them on a full link.
 //! 4. [`Places`] lets in fewer newcomers, and at last sends the newest streams away.
 //!
+//! Answers about fates have a share of their own at every stage.
+//!
 //! Spectators come after all that, in the [`gallery`].
 //!
 //! Nothing here knows a socket, a thread or the machine's clock, so the simulator runs all of it.
@@ -189,7 +191,19 @@ impl Delivery {
         self.send_short(stream, &mut stream.state.lock(), frame)
     }
 
-    fn send_short(&self, stream: &Stream, state: &mut State, mut last: Frame) -> u64 {
+    /// For what [`Self::pay_for_fates`] has returned.
+    pub(crate) fn say_paid(&self, stream: &Stream, frame: Frame) {
+        self.send_now(stream, &mut stream.state.lock(), frame);
+    }
+
+    fn send_short(&self, stream: &Stream, state: &mut State, last: Frame) -> u64 {
+        let written = self.send_now(stream, state, last);
+        let is_paid =
+            self.scheduler.lock().try_spend_short(stream.path[1], written, self.clock.now());
+        if is_paid { 0 } else { written }
+    }
+
+    fn send_now(&self, stream: &Stream, state: &mut State, mut last: Frame) -> u64 {
         let mut frame = Frame::default();
         state.push_postponed(&mut frame);
         frame.append(&mut last);
@@ -198,9 +212,7 @@ impl Delivery {
             stream.wake.notify_one();
         }
         self.counters.bytes_sent.fetch_add(written, Relaxed);
-        let is_paid =
-            self.scheduler.lock().try_spend_short(stream.path[1], written, self.clock.now());
-        if is_paid { 0 } else { written }
+        written
     }
 
     /// Has the stream sent what it lacks, in its turn. Call it when the stream begins, and after each of its [`News`].
@@ -224,16 +236,25 @@ impl Delivery {
         let is_paid = bytes <= SHORT_ANSWER_BYTES
             && self.scheduler.lock().try_spend_short(path[1], bytes, self.clock.now());
         if !is_paid {
-            self.await_turn(path, bytes, Some(path[1])).await;
+            self.await_turn(Class::History, path, bytes, Some(path[1])).await;
         }
     }
 
     /// The same for history that a follower reads, which has rates of its own.
     pub(crate) async fn pay_for_follower(&self, path: [u64; 3], bytes: u64) {
-        self.await_turn(path, bytes, None).await;
+        self.await_turn(Class::History, path, bytes, None).await;
     }
 
-    async fn await_turn(&self, path: [u64; 3], bytes: u64, address: Option<u64>) {
+    /// Returns an answer about a player's fates once it may be written.
+    pub(crate) async fn pay_for_fates(&self, path: [u64; 3], reply: Reply) -> Reply {
+        let ([network, address, connection], bytes) = (path, borsh::object_length(&reply));
+        // Tickets are cancelled by their path, and this one is apart from the stream's own.
+        let path = [network, address, !connection];
+        self.await_turn(Class::Fates, path, bytes.unwrap_or(0) as u64, Some(address)).await;
+        reply
+    }
+
+    async fn await_turn(&self, class: Class, path: [u64; 3], bytes: u64, address: Option<u64>) {
         struct Cancel<'a>(&'a Delivery, [u64; 3]);
         impl Drop for Cancel<'_> {
             fn drop(&mut self) {
@@ -243,7 +264,7 @@ impl Delivery {
         let (call, paid) = oneshot::channel();
         let holder = Holder::Answer { bytes, address, call };
         let cancel = Cancel(self, path);
-        if self.push(Ticket { class: Class::History, path, price: bytes, holder }) {
+        if self.push(Ticket { class, path, price: bytes, holder }) {
             self.step_in();
         }
         let _ = paid.await;
@@ -284,7 +305,9 @@ impl Delivery {
                 stream.wake.notify_one();
                 false
             }
-            Stop::Ticket if state.ticket.is_some_and(|it| it.0 <= stream.class(state, recent)) => {
+            Stop::Ticket
+                if state.ticket.is_some_and(|it| it.0.covers(stream.class(state, recent))) =>
+            {
                 false
             }
             Stop::Ticket => {

@@ -2,7 +2,8 @@
 //!
 //! Nothing goes while the link has a queue. Then the order is: a write that has begun, the [`Round`], and the tickets of
 //! each [`Class`] in turn. Within a class, networks share [fairly](Fair), and a cheap ticket passes the dear ones.
-//! Only a class that was starved for a whole round goes ahead of that order, for a 16th of the bytes.
+//! Only a class that was starved for a whole round goes ahead of that order, for a 16th of the bytes, and fates
+//! for an eighth. Anybody can ask about fates, so they have no more than that ahead of others.
 
 use super::{addresses::Addresses, round::Round};
 use crate::Fair;
@@ -14,6 +15,7 @@ use std::{collections::VecDeque, time::Duration};
 const NEW_DIVISOR: u64 = 5;
 /// The share of a class that would starve, and also that of short replies, which take no ticket.
 const SMALL_DIVISOR: u64 = 16;
+const FATES_DIVISOR: u64 = 8;
 
 /// What a ticket waits for. The first is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,11 +27,21 @@ pub(super) enum Class {
     Returning,
     /// A newcomer's first update.
     New,
+    /// An answer about a player's fates, or a tick that a starved player has missed. Neither has surroundings.
+    Fates,
     /// A tick of long ago, or an answer over HTTP.
     History,
 }
 
-const CLASSES: [Class; 4] = [Class::Finishing, Class::Returning, Class::New, Class::History];
+impl Class {
+    /// Whether a ticket of this class is served as soon as one of the other would be.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self < other && other != Self::Fates
+    }
+}
+
+const CLASSES: [Class; 5] =
+    [Class::Finishing, Class::Returning, Class::New, Class::Fates, Class::History];
 
 pub(super) struct Ticket<T> {
     pub class: Class,
@@ -130,10 +142,12 @@ impl<S, T> Scheduler<S, T> {
     }
 
     pub fn begin_round(&mut self, round: Round<S>, now: Instant) {
-        let share = std::mem::take(&mut self.spent) / SMALL_DIVISOR;
-        for queue in &mut self.queues {
+        let spent = std::mem::take(&mut self.spent);
+        for (class, queue) in CLASSES.into_iter().zip(&mut self.queues) {
+            let share = spent / if class == Class::Fates { FATES_DIVISOR } else { SMALL_DIVISOR };
             let lacked = share.saturating_sub(std::mem::take(&mut queue.served));
-            let owed_max = if queue.count > 0 { share } else { 0 };
+            // A search or a run of old ticks has no ticket while it reads, and must not wait for a round each time.
+            let owed_max = if queue.count > 0 || class == Class::Fates { share } else { 0 };
             queue.owed = (queue.owed + lacked as i64).min(owed_max as i64);
         }
         self.addresses.forget_idle(now);

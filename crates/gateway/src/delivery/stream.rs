@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Ended, Frame, Next, Session, Ticks,
     broadcast::Snapshot,
-    session::{LIGHT_SCENE_BYTES_MAX, OwnPast},
+    session::{LIGHT_SCENE_BYTES_MAX, MISSED_TICKS_MAX, OwnPast},
 };
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
@@ -29,8 +29,6 @@ use tokio::sync::Notify;
 const WRITE_BYTES: usize = 48 << 10;
 /// The least that a ticket is taken to be for: a certificate and a proof.
 const PRICE_MIN: u64 = 400;
-/// A player may have missed so many in a halt or a move, and waits for their receipts. Older ticks are mere history.
-const MISSED_TICKS_MAX: u64 = 128;
 
 pub(crate) struct Stream {
     /// Network, address and connection.
@@ -52,6 +50,8 @@ pub(crate) struct State {
     pub(super) postponed: Vec<Refusal>,
     /// Its class, and since when the stream has waited.
     pub(super) ticket: Option<(Class, Instant)>,
+    /// Whether it has had to wait for a turn since it last ran.
+    pub(super) is_starved: bool,
     /// The newest tick at its last turn.
     turn_through: Option<Tick>,
     /// The price with which it counts among the logins, until its first turn.
@@ -101,6 +101,7 @@ impl Stream {
             outbox: Outbox::new(wire),
             postponed: Vec::new(),
             ticket: None,
+            is_starved: false,
             turn_through: None,
             login: None,
             credit_bytes: 0,
@@ -137,6 +138,7 @@ impl Stream {
         state.session.keep_up(recent);
         let ticks = state.session.in_memory(recent);
         state.turn_through = ticks.map(|(_, newest)| newest);
+        state.is_starved &= ticks.is_none();
         // One that is still in history needs another turn when it has left that.
         self.is_running.store(ticks.is_some() || !state.session.lacks_ticks(recent), Relaxed);
     }
@@ -206,7 +208,11 @@ impl Stream {
             && state.session.in_memory(recent).is_none()
         {
             let is_lately = recent.newest_tick() <= Some(past.0.saturating_add(MISSED_TICKS_MAX));
-            if is_lately { Class::Returning } else { Class::History }
+            match is_lately {
+                true if state.is_starved && state.session.citizen().is_some() => Class::Fates,
+                true => Class::Returning,
+                false => Class::History,
+            }
         } else if self.is_running() {
             Class::Finishing
         } else if state.login.is_some() {

@@ -10,6 +10,8 @@ use hollowmere_protocol::{
     api::{self, Follow, Reply, Update},
 };
 
+/// A player may have missed so many in a halt or a move, and waits for their receipts. Older ticks are mere history.
+pub(crate) const MISSED_TICKS_MAX: u64 = 128;
 /// Of an update without scenes. A busy tick's proofs take more.
 const UPDATE_BYTES_LEAST: usize = 400;
 /// With whole scenes, for a citizen whose place is not known yet.
@@ -25,9 +27,22 @@ impl Session {
     /// The next tick to send and the newest, if the next is in memory.
     pub(crate) fn in_memory(&self, recent: &dyn Ticks) -> Option<(Tick, Tick)> {
         let newest = self.follow.and(recent.current_tick())?;
-        let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
+        let skips = self.next <= newest && self.skips(recent, newest);
         let first = if skips { newest } else { self.next };
         self.proofs(recent, first).map(|_| (first, newest))
+    }
+
+    /// For a player whose skip waits for the link. If it has not missed too many ticks, it gets those from history and
+    /// then trails, as if it had never been away. If history cannot keep up with that, the next skip waits for its turn.
+    pub(crate) fn give_up_skip(&mut self, recent: &dyn Ticks) {
+        if let Some((first, newest)) = self.in_memory(recent)
+            && first != self.next
+            && !(self.has_skipped || self.has_given_up_skip)
+            && self.citizen().is_some()
+            && newest.since(self.next) <= MISSED_TICKS_MAX
+        {
+            (self.skip_from, self.has_given_up_skip) = (newest, true);
+        }
     }
 
     /// Whether its updates have surroundings or names.
@@ -71,7 +86,8 @@ impl Session {
     pub(crate) fn poll_trailing(&mut self, recent: &dyn Ticks) -> Option<Reply> {
         let (first, newest) = self.in_memory(recent).filter(|_| !self.lacks_handover())?;
         // One tick more than a player asks for, since its clock may be slow.
-        let is_old = first == self.next && newest.since(first) > api::YOUNG_TICKS;
+        let is_old =
+            first == self.next && !self.has_skipped && newest.since(first) > api::YOUNG_TICKS;
         let proofs = self.proofs(recent, first).filter(|_| is_old)?;
         let receipts = self.prove(proofs.changes()?);
         self.restore_proofs(recent);

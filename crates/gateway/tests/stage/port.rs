@@ -37,6 +37,8 @@ pub struct Backstage {
     pub lane: Mutex<Option<Vec<Action>>>,
     /// History answers nobody while a test holds this for writing.
     pub history_gate: tokio::sync::RwLock<()>,
+    /// History reads one tick at a time, and each takes so long.
+    pub read_time: tokio::sync::Mutex<Duration>,
     /// The ticks that history was asked for.
     pub wanted: Mutex<Vec<Tick>>,
     /// What history says that it has read for each answer to a follower.
@@ -77,6 +79,7 @@ impl Backstage {
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
             history_gate: tokio::sync::RwLock::default(),
+            read_time: <_>::default(),
             wanted: Mutex::default(),
             read_bytes: Mutex::default(),
             admissions: Mutex::default(),
@@ -149,6 +152,10 @@ impl Source for Backstage {
         self.wanted.lock().push(tick);
         Box::pin(async move {
             let _open = self.history_gate.read().await;
+            let time = self.read_time.lock().await;
+            if !time.is_zero() {
+                tokio::time::sleep(*time).await;
+            }
             self.stage.lock().past(tick).map(Arc::new)
         })
     }

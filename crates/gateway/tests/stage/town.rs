@@ -8,7 +8,9 @@ use hollowmere_client::{
     CertificateCache, Client, Command, Config, Event, Fate, Follow, Health, LinkId, Now, Trouble,
     UnixMs,
 };
-use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
+use hollowmere_gateway::{
+    Door, Limits, Next, OwnPast, Question, Recent, Search, Session, standing,
+};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
     api::{HEARTBEAT_MS, Reason, Refusal, Reply, Request, Update, Wait},
@@ -64,8 +66,28 @@ pub enum Mood {
     Guessing,
     /// It answers every hello with a place in line, behind so many.
     Full(u32),
+    /// Its link is so full that a stream gets only heartbeats, and the answers to its questions.
+    Starved,
+    /// The same, and it spoils those.
+    StarvedLiar(fn(&mut Reply)),
+    /// It refuses inquiries and searches, as 0.2.0 does.
+    Old,
+    /// As [`Self::Old`], with the shortest line.
+    FullAndOld,
+    /// It has the shortest line, and no tick after the first.
+    FullAndCutOff,
     /// It says that it is crowded before each status and update.
     Crowded,
+}
+
+impl Mood {
+    fn line(self) -> Option<u32> {
+        match self {
+            Self::Full(ahead) => Some(ahead),
+            Self::FullAndOld | Self::FullAndCutOff => Some(0),
+            _ => None,
+        }
+    }
 }
 
 pub struct Town {
@@ -73,6 +95,10 @@ pub struct Town {
     pub moods: Vec<Mood>,
     /// How much longer each witness takes to answer a ping. Only this makes a witness near or far here.
     pub pong_ms: Vec<Millis>,
+    /// The round trip of a question about fates.
+    pub answer_ms: Millis,
+    /// A search is late once it has read so many ticks.
+    pub search_ticks_max: usize,
     pub people: Vec<Person>,
     pub now: Millis,
     /// No tick is certified before this.
@@ -123,6 +149,7 @@ struct Wire {
     /// `None` until it is accepted.
     session: Option<Session>,
     requests: Vec<Vec<u8>>,
+    search: Option<Search>,
     delayed: Vec<(Millis, Reply)>,
     opened_at: Millis,
     heartbeat_at: Millis,
@@ -152,6 +179,8 @@ impl Town {
                 .map(|_| Door::new(stage.founding.clone(), &Limits::default()))
                 .collect(),
             pong_ms: vec![0; witnesses],
+            answer_ms: 0,
+            search_ticks_max: usize::MAX,
             moods: vec![Mood::Honest; witnesses],
             stage,
             now: 0,
@@ -241,6 +270,7 @@ impl Town {
     fn recent(&self, mood: Mood) -> Recent {
         let newest = match mood {
             Mood::CutOff(tick) | Mood::Reminiscing(tick) => tick,
+            Mood::FullAndCutOff => Tick(1),
             Mood::Stale(ticks) => self.stage.newest().saturating_sub(ticks),
             _ => self.stage.newest(),
         };
@@ -265,7 +295,10 @@ impl Town {
                 }
                 _ => {
                     for mut reply in self.serve(wire, mood, recent) {
-                        if let (Mood::Full(ahead), Reply::Status(_)) = (mood, &reply) {
+                        if let Mood::StarvedLiar(tell) = mood {
+                            tell(&mut reply);
+                        }
+                        if let (Some(ahead), Reply::Status(_)) = (mood.line(), &reply) {
                             reply = Reply::Wait(Wait { ahead, estimate_s: None, return_ms: 5000 });
                         }
                         if let (Mood::Crowded, Reply::Status(_) | Reply::Update(_)) = (mood, &reply)
@@ -292,6 +325,11 @@ impl Town {
         for mut frame in wire.requests.drain(..) {
             if let (Mood::Hiding, Ok(Request::Recall { through, .. })) = (mood, decode(&frame)) {
                 frame = encode(&Request::Recall { from: through, through });
+            }
+            if matches!(mood, Mood::Old | Mood::FullAndOld)
+                && matches!(decode(&frame), Ok(Request::Inquire(_) | Request::Search { .. }))
+            {
+                frame = vec![u8::MAX];
             }
             if let (Mood::Picky(ms, reason), Ok(Request::Submit(action))) = (mood, decode(&frame))
                 && action.verb == encode(&say(FORBIDDEN))
@@ -331,6 +369,19 @@ impl Town {
                     }
                 })
             }));
+            match session.take_question() {
+                Some(Question::Standing(citizen)) => {
+                    let newest = recent.newest().unwrap().certified.tick();
+                    replies.extend(std::iter::from_fn(|| session.poll_handover()));
+                    wire.delayed
+                        .push((now + self.answer_ms, standing(recent, newest, citizen).unwrap()));
+                }
+                Some(Question::Search(search)) => wire.search = Some(search),
+                None => {}
+            }
+        }
+        if let Some(answer) = self.search(&mut wire.search, mood, recent) {
+            wire.delayed.push((now + self.answer_ms, answer));
         }
         let pongs = replies.extract_if(.., |reply| matches!(reply, Reply::Pong(_)));
         wire.delayed.extend(pongs.map(|pong| (now + self.pong_ms[wire.witness], pong)));
@@ -341,7 +392,8 @@ impl Town {
         if matches!(mood, Mood::SlowToStart(ms) if now < wire.opened_at + ms) {
             return replies;
         }
-        while !matches!(replies.last(), Some(Reply::Goodbye(_))) {
+        let is_starved = matches!(mood, Mood::Starved | Mood::StarvedLiar(_));
+        while !is_starved && !matches!(replies.last(), Some(Reply::Goodbye(_))) {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
                 Next::Send(Reply::Handover(_)) if matches!(mood, Mood::HidingHandovers) => continue,
@@ -363,6 +415,34 @@ impl Town {
             wire.heartbeat_at = now + HEARTBEAT_MS;
         }
         replies
+    }
+
+    /// Empties the slot when the search has ended, or hangs.
+    fn search(&mut self, slot: &mut Option<Search>, mood: Mood, recent: &Recent) -> Option<Reply> {
+        let search = slot.as_mut()?;
+        let mut count = 0;
+        loop {
+            let tick = *search.wanted(recent)?.start();
+            count += 1;
+            let past = match OwnPast::in_memory(recent, tick, search.citizen()) {
+                Some(past) => Some(past),
+                None if matches!(mood, Mood::Forgetful) => {
+                    *slot = None;
+                    return None;
+                }
+                None => {
+                    self.history_reads += 1;
+                    self.stage.past(tick).map(|past| OwnPast::new(&past, Some(search.citizen())))
+                }
+            };
+            let is_late = count >= self.search_ticks_max;
+            if let Some(answer) =
+                search.handle_read(past).or_else(|| is_late.then(|| search.answer())?)
+            {
+                *slot = None;
+                return Some(answer);
+            }
+        }
     }
 }
 
@@ -422,11 +502,14 @@ impl Person {
                         witness,
                         session: None,
                         requests,
+                        search: None,
                         delayed: Vec::new(),
                         opened_at: 0,
                         heartbeat_at: 0,
                     });
-                    assert!(self.wires.len() <= 2);
+                    assert!(
+                        self.wires.len() <= 2 + usize::from(self.client.place_in_line().is_some())
+                    );
                 }
                 Command::Send { link, frame } => {
                     let wire = self.wires.iter_mut().find(|wire| wire.link == link).unwrap();

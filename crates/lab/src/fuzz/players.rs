@@ -5,7 +5,7 @@ use super::{
     honest::{HONEST, TICKS},
 };
 use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Now, Seen};
-use hollowmere_gateway::{Door, Limits, Next, Sender, Session};
+use hollowmere_gateway::{Door, Limits, Next, OwnPast, Question, Sender, Session, standing};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, SceneDelta,
@@ -54,7 +54,14 @@ pub fn gateway(mut script: Script) {
                 skip_from: Tick(skip_from),
             })
         } else if script.byte() < 32 {
-            Request::Recall { from: Tick(script.number()), through: Tick(script.number()) }
+            let (from, through) = (Tick(script.number()), Tick(script.number()));
+            match (script.byte() % 4, script.number() as u32) {
+                (0, citizen) => Request::Inquire(citizen),
+                (1, _) => Request::Recall { from, through },
+                (kind, citizen) => {
+                    Request::Search { citizen, from, through, every_tick: kind == 2 }
+                }
+            }
         } else {
             let (citizen, signer) = (script.number() as u32, script.below(8) as u32);
             let model = script.pick(&HONEST.records[0].inputs);
@@ -76,6 +83,18 @@ pub fn gateway(mut script: Script) {
             assert!(is_signed(&checked.body) || is_small_order(&checked));
             Ok(())
         });
+        match session.take_question() {
+            Some(Question::Standing(citizen)) => _ = standing(&recent, Tick(tick as u64), citizen),
+            Some(Question::Search(mut search)) => {
+                while let Some(ticks) = search.wanted(&recent) {
+                    let past = OwnPast::in_memory(&recent, *ticks.start(), search.citizen());
+                    if search.handle_read(past).is_some() {
+                        break;
+                    }
+                }
+            }
+            None => {}
+        }
         while let Next::Send(Reply::Update(update)) = session.poll(&recent) {
             let header = update.certificate.header;
             assert_eq!(header, HONEST.ticks[header.tick.0 as usize].certified.header);

@@ -16,7 +16,7 @@ struct Run {
 /// Each of the `greedy` classes always has tickets of 100 kB from many networks.
 fn run(streams: usize, greedy: &[Class]) -> Run {
     let mut scheduler = Scheduler::new(Uplink::new(LINK_MBIT_S), u64::MAX >> 8, u64::MAX >> 8);
-    let (mut run, mut number) = (Run { round_ms: 0, round_bytes: 0, bytes: [0; 4] }, 0);
+    let (mut run, mut number) = (Run { round_ms: 0, round_bytes: 0, bytes: [0; 5] }, 0);
     for ms in 0..10 * TICK_MS {
         let now = Instant::from_ms(ms);
         if ms % TICK_MS == 0 {
@@ -70,7 +70,7 @@ fn logins_may_fill_the_link_of_an_empty_gateway() {
 
 #[test]
 fn players_inside_get_what_a_round_leaves_before_newcomers_and_history_do() {
-    let Run { round_ms, bytes: [_, returning, new, history], .. } =
+    let Run { round_ms, bytes: [_, returning, new, _, history], .. } =
         run(200, &[Class::Returning, Class::New, Class::History]);
     assert!(percent(returning) >= 48 && round_ms < 330, "{returning} bytes, {round_ms} ms");
     assert!([new, history].iter().all(|&it| (4..=7).contains(&percent(it))), "{new}, {history}");
@@ -78,11 +78,20 @@ fn players_inside_get_what_a_round_leaves_before_newcomers_and_history_do() {
 
 #[test]
 fn rounds_that_fill_the_link_starve_no_class_and_keep_four_fifths_of_it() {
-    let Run { round_bytes, bytes: [_, rest @ ..], .. } =
+    let Run { round_bytes, bytes: [_, returning, new, _, history], .. } =
         run(2_000, &[Class::Returning, Class::New, Class::History]);
+    let rest = [returning, new, history];
     assert!(rest.iter().all(|&it| (4..=7).contains(&percent(it))), "{rest:?}");
     assert!(percent(round_bytes) >= 80, "{round_bytes}");
     assert!(percent(round_bytes + rest.iter().sum::<u64>()) <= 100, "more than the link carries");
+}
+
+#[test]
+fn fates_get_an_eighth_of_a_full_link_however_many_ask() {
+    for streams in [200, 2_000] {
+        let Run { bytes, .. } = run(streams, &[Class::Returning, Class::Fates]);
+        assert!((10..=13).contains(&percent(bytes[Class::Fates as usize])), "{bytes:?}");
+    }
 }
 
 #[test]
