@@ -31,28 +31,49 @@ class Sought:
         return self.gap, self.is_thorough, self.next
 
 
+@dataclass(frozen=True)
+class Question:
+    ticks: range
+    # Whether each tick must be proved, also one without receipts.
+    every_tick: bool
+
+
 class Gaps:
     def __init__(self) -> None:
         self._sought: list[Sought] = []
 
     def open(self, gap: range, after: Account | None, waiting: Iterable[Action]) -> None:
         """`after` is None for a record that is no citizen's, which proves nothing about numbers."""
+        for action in waiting:
+            self._seek(gap.start, gap, after, action)
+
+    def open_ahead(self, last: int, after: Account | None, waiting: Iterable[tuple[int, Action]]) -> None:
+        """For ticks up to `last` that the stream has not come to. Each action has its own first."""
+        for first, action in waiting:
+            self._seek(0, range(first, last + 1), after, action)
+
+    def _seek(self, gap: int, ticks: range, after: Account | None, action: Action) -> None:
+        body = action.body
+        # Only within the action's life is a number sure to be used at most once.
+        ticks = range(max(ticks.start, body.expiry - LIFE_TICKS), min(ticks.stop, body.expiry + 1))
         # An account forgets a used number only in an action that comes more than an action's life later.
-        kept = after if after and after.acted_at <= gap.start + LIFE_TICKS else None
-        for body in (action.body for action in waiting):
-            # Only within the action's life is a number sure to be used at most once.
-            ticks = range(max(gap.start, body.expiry - LIFE_TICKS), min(gap.stop, body.expiry + 1))
-            if ticks and (not kept or kept.has_used(body.key, body.sequence)):
-                self._sought.append(Sought((body.key, body.sequence), ticks, gap.start, ticks.start))
+        kept = after if after and after.acted_at <= ticks.start + LIFE_TICKS else None
+        if ticks and (not kept or kept.has_used(body.key, body.sequence)):
+            self._sought.append(Sought((body.key, body.sequence), ticks, gap, ticks.start))
+
+    def forget(self, action: Action) -> None:
+        self._sought = [it for it in self._sought if it.number != (action.body.key, action.body.sequence)]
 
     def numbers(self) -> set[Number]:
         """Those of which a skipped tick may still hold a receipt."""
         return {it.number for it in self._sought}
 
-    def question(self) -> range | None:
+    def question(self) -> Question | None:
+        """One question serves all numbers that are in the same pass through the same gap."""
         if not (first := min(self._sought, key=Sought.rank, default=None)):
             return None
-        return range(first.next, first.next + 1 if first.is_thorough else first.ticks.stop)
+        stop = max(it.ticks.stop for it in self._sought if it.rank()[:2] == first.rank()[:2])
+        return Question(range(first.next, stop), first.is_thorough)
 
     def handle_answer(self, asked: range, tick: int, receipts: list[Receipt]) -> None:
         """`receipts` are proved to be all of the citizen's in `tick`. That none came before is the witness's word."""

@@ -384,6 +384,17 @@ class FillerRequest(Struct, tag=8):
     pass
 
 
+class Inquire(Struct, tag=9):
+    citizen: U32
+
+
+class Search(Struct, tag=10):
+    citizen: U32
+    first: U64
+    through: U64
+    every_tick: bool
+
+
 class Delta(Struct, tag=0):
     entries: bytes
 
@@ -498,4 +509,23 @@ class Recalled(Struct, tag=4):
     receipts: ReceiptsProof
 
 
-Reply = Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named | Filler
+class StandingReply(Struct, tag=12):
+    certificate: Certificate
+    record: EntityProof
+
+
+class FoundTick(Struct):
+    certificate: Certificate
+    receipts: ReceiptsProof
+
+
+class FoundReply(Struct, tag=13):
+    ticks: list[FoundTick]
+
+
+# fmt: off
+Reply = (
+    Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named | Filler
+    | StandingReply | FoundReply
+)
+# fmt: on

@@ -9,15 +9,12 @@ from functools import partial
 from . import layouts
 from .actions import LIFE_TICKS
 from .doors import REFUSALS, Answers
-from .gaps import Gaps
 from .gateways import Gateways, Unreachable
+from .inquiry import BEHIND_TICKS, Inquiry
 from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
 from .link import Event, Link
 from .policy import Input, Output, Policy, Settings
-from .verifier import Clock, Found, Tick
-
-# A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
-RECALL_MS_MAX = 10_000
+from .verifier import Clock, Found, Standing, Tick
 
 
 def is_bare(tick: Tick, follow: Follow) -> bool:
@@ -36,14 +33,17 @@ class Stream:
         first_url: str | None,
         on_tick: Callable[[Tick], None],
         on_found: Callable[[Found], None],
+        on_standing: Callable[[Standing], bool],
         on_error: Callable[[BaseException], None],
     ) -> None:
         """`on_tick` is given each tick that is newer than the last, and may refuse it by raising `Doubt`."""
         self._gateways, self._follow, self._on_tick, self._on_error = gateways, follow, on_tick, on_error
-        # The own witness is asked about these, and `on_found` is given each answer.
-        self.gaps, self._on_found = Gaps(), on_found
-        # The link that is being asked, and since when.
-        self._recalling: tuple[Link, int] | None = None
+        citizen = follow.citizen if isinstance(follow, layouts.FollowCitizen) else 0
+        self._inquiry = Inquiry(citizen, on_found, on_standing, self._dial_side)
+        # Witnesses are asked about these, and `on_found` is given each answer.
+        self.gaps = self._inquiry.gaps
+        # Of each link, by its last status.
+        self._newest: dict[int, int] = {}
         self.clock, self.has_withheld, self.was_put_in_line = Clock(), asyncio.Event(), asyncio.Event()
         # The witness that has last said to wait.
         self.line_url = ""
@@ -92,6 +92,7 @@ class Stream:
     def settle(self, action: Action, is_expired: bool) -> None:
         self._tell(Input("settled", action=action.body.sequence, is_expired=is_expired))
         del self._actions[action.body.sequence]
+        self.gaps.forget(action)
 
     def name(self, names: list[Name]) -> None:
         if names != self._names:
@@ -107,17 +108,38 @@ class Stream:
     def steer(self) -> None:
         self._follow_gateways()
         self._tell(Input("timeout", age_ms=self._age_ms(self._last) if self._last else 0))
-        self._ask_about_gaps()
+        self._ask_about_fates()
 
-    def _ask_about_gaps(self) -> None:
-        if not ((own := self.own) and (question := self.gaps.question())):
-            self._recalling = None
-            return
-        if not self._recalling or self._recalling[0] is not own:
-            self._recalling = (own, _now_ms())
-        own.recall(question)
-        if _now_ms() >= self._recalling[1] + RECALL_MS_MAX:
+    def _ask_about_fates(self) -> None:
+        lag = self._newest.get(self._policy.own or 0, 0) - self._last.number if self._last else 0
+        lacks_fates = bool(self._actions) and (not self.own or lag >= BEHIND_TICKS)
+        if not self._is_closed and self._inquiry.steer(self.own, lacks_fates, _now_ms()):
             self._tell(Input("unhelpful"))
+
+    def _dial_side(self, failed_at: str | None) -> Link | None:
+        """Only in line, and first where the client has its place. After a failure, at the next of all gateways."""
+        if self._policy.best_line is None or not self._usable:
+            return None
+        first = self._urls.index(failed_at) + 1 if failed_at else self._policy.best_line
+        url = next(url for url in self._urls[first:] + self._urls if url in self._usable)
+
+        def handle(event: Event) -> None:
+            if event == "lost":
+                self._report_end(link)
+            self._inquiry.handle_side(link, event)
+            self._ask_about_fates()
+
+        return (link := self._dial(url, handle))
+
+    def _dial(self, url: str, handle: Callable[[Event], None]) -> Link:
+        link = Link(self._gateways, url, handle)
+        self.tasks.add(link.task)
+        link.task.add_done_callback(self.tasks.discard)
+        return link
+
+    def _report_end(self, link: Link) -> None:
+        if not link.task.cancelled() and (error := link.task.exception()):
+            self._on_error(error)
 
     def _age_ms(self, tick: Tick) -> int:
         return max(0, int(1000 * self._gateways.founding.age_s(tick.number)))
@@ -148,12 +170,13 @@ class Stream:
                     self._last = event
                 age_ms, lacks, receipts = self._age_ms(event), is_bare(event, self._follow), len(event.receipts)
                 self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
-            case Found():
-                self.gaps.handle_answer(event.asked, event.tick, event.receipts)
-                self._on_found(event)
+            case Standing() | list():
+                if link is self.own or isinstance(event, list):
+                    self._inquiry.handle_answer(link, event)
                 self._tell(Input("heard", number))
-                self._ask_about_gaps()
+                self._ask_about_fates()
             case Status(newest):
+                self._newest[number] = newest
                 self._tell(Input("status", number, newest=newest))
             case Refusal():
                 if event.reason in REFUSALS and link is self.own:
@@ -168,8 +191,7 @@ class Stream:
             case "lost":
                 if link.has_withheld:
                     self.has_withheld.set()
-                if not link.task.cancelled() and (error := link.task.exception()):
-                    self._on_error(error)
+                self._report_end(link)
                 self._follow_gateways()
                 self._tell(Input("lost", number))
             case _:
@@ -182,10 +204,7 @@ class Stream:
     def _carry_out(self, output: Output) -> None:
         match output.type:
             case "dial":
-                link = Link(self._gateways, self._urls[output.gateway], partial(self._handle, output.link))
-                self._links[output.link] = link
-                self.tasks.add(link.task)
-                link.task.add_done_callback(self.tasks.discard)
+                self._links[output.link] = self._dial(self._urls[output.gateway], partial(self._handle, output.link))
             case "hello":
                 link = self._links[output.link]
                 link.greet(self._follow, self._last, self.clock, output.spare_ticks, self._names, self.earlier)
@@ -196,6 +215,7 @@ class Stream:
                     self.answers.setdefault(link.url, None)
                 link.submit(self._actions[output.action])
             case "close":
+                self._newest.pop(output.link, None)
                 self._links.pop(output.link).task.cancel()
 
 

@@ -10,11 +10,12 @@ def expiring(expiry: int) -> Action:
 
 
 def questions(gaps: Gaps) -> list[tuple[int, int]]:
-    """What is asked of an honest witness, if no tick has a receipt."""
+    """What is recalled at an honest witness, if no tick has a receipt."""
     asked = []
     while question := gaps.question():
-        gaps.handle_answer(question, question[-1], [])
-        asked.append((question[0], question[-1]))
+        ticks = question.ticks[:1] if question.every_tick else question.ticks
+        gaps.handle_answer(ticks, ticks[-1], [])
+        asked.append((ticks[0], ticks[-1]))
     return asked
 
 

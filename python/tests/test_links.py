@@ -15,7 +15,7 @@ from hollowmere import Client, Closed, Fate, Key, client, layouts, stream
 from hollowmere.link import Link
 from hollowmere.policy import Input
 from hollowmere.scenes import Doubt
-from hollowmere.verifier import Found, Tick
+from hollowmere.verifier import Found, Standing, Tick
 
 TICK_S, STEP_S = 0.6, 0.1
 NOWHERE = layouts.Entity(None, [], b"").encode()
@@ -34,6 +34,8 @@ class Town:
         self.now, self.is_halted, self.newest = 600.0, False, 0
         self.urls = [f"http://w{number}" for number in range(4)]
         self.dead: set[str] = set()
+        # These say which tick they have, and send none.
+        self.starved: set[str] = set()
         self.behind = dict.fromkeys(self.urls, 0)
         self.stuck_at = dict.fromkeys(self.urls, math.inf)
         self.links: list[tuple[Mock, Callable[..., None]]] = []
@@ -75,12 +77,14 @@ class Town:
                     continue
                 if link.brought is None:
                     handle("opened")
+                if link.brought is None and link.inquire.called:
+                    continue
                 if link.brought is None or link.url in self.full:
                     handle("pong" if link.brought is None else layouts.Wait(7, 30, 4000))
                     continue
                 claimed = int(min(self.newest - self.behind[link.url], self.stuck_at[link.url]))
                 handle(layouts.Status(claimed))
-                while link.brought < claimed:
+                while link.brought < claimed and link.url not in self.starved:
                     link.brought += 1
                     handle(tick(link.brought))
 
@@ -424,10 +428,7 @@ async def actions_across_a_gap(town: Town, count: int, used: int | None) -> list
     town.client._follow, town.client.founding.id = layouts.FollowCitizen(0), bytes(32)
     calls = [asyncio.create_task(town.client.act(b"hello")) for _ in range(count)]
     await spin()
-    record = b"\xff"
-    if used is not None:
-        window = layouts.AccountKey(key.public, True, None, max(used - 1, 0), (2**used - 1).to_bytes(64, "little"))
-        record = NOWHERE + layouts.Account(0, town.newest + 5, True, [window]).encode()
+    record = b"\xff" if used is None else record_with(key, used, town.newest + 5)
     town.now += 100 * TICK_S
     own, handle = town.links[0]
     own.brought = town.newest + 100
@@ -452,7 +453,7 @@ async def test_one_recall_finds_all_that_applied_in_a_skipped_tick(monkeypatch: 
     assert [call.done() for call in calls] == [False] * 200 + [True] * 50
     bodies = [it.action.body for it in town.client._waiting]
     receipts = [Mock(action=it.id, key=it.key, sequence=it.sequence) for it in bodies]
-    handle(Found(own.recall.call_args.args[0], town.newest + 5, list(receipts)))
+    handle([Found(own.recall.call_args.args[0], town.newest + 5, list(receipts))])
     await spin()
     assert {(call.result().kind, call.result().tick) for call in calls[:200]} == {("applied", town.newest + 5)}
     assert own.recall.call_count == 1
@@ -469,7 +470,7 @@ async def test_no_expiry_across_a_gap_rests_on_a_witness_s_word(
     life = range(town.newest + 1, waiting.action.body.expiry + 1)
     for asked in [life, *(range(number, number + 1) for number in life)]:
         assert (waiting.fate, own.recall.call_args.args) == (None, (asked,))
-        handle(Found(asked, asked[-1], []))
+        handle([Found(asked, asked[-1], [])])
     assert ((await call).kind, town.client._waiting) == ("expired", [])
 
 
@@ -565,3 +566,64 @@ def test_many_runs_on_one_key_draw_different_numbers_and_those_do_not_run_out() 
     # Leaps of 24 bits would give about 75 pairs.
     assert len({client.leap_from(7) for _ in range(50_000)}) > 49_995
     assert client.leap_from(2**64 - 2**20) < 2**64
+
+
+def record_with(key: Key, used: int, acted_at: int) -> bytes:
+    window = layouts.AccountKey(key.public, True, None, max(used - 1, 0), (2**used - 1).to_bytes(64, "little"))
+    return NOWHERE + layouts.Account(0, acted_at, True, [window]).encode()
+
+
+async def two_actions_and_no_more_ticks(town: Town, is_in_line: bool) -> list[asyncio.Task[Fate]]:
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    calls = [asyncio.create_task(town.client.act(b"hello")) for _ in range(2)]
+    await spin()
+    town.starved, town.full = set(town.urls), set(town.urls if is_in_line else [])
+    town.now += 50 * TICK_S
+    town.run(3)
+    return calls
+
+
+def inquired(town: Town) -> list[tuple[Mock, Callable[..., None]]]:
+    return [it for it in town.links if it[0].inquire.called and not it[0].task.done()]
+
+
+@pytest.mark.parametrize("is_in_line", [False, True])
+@story
+async def test_fates_and_the_record_come_without_their_ticks(monkeypatch: pytest.MonkeyPatch, is_in_line: bool) -> None:
+    town = Town(monkeypatch)
+    last = town.client.tick.number
+    applied, expired = await two_actions_and_no_more_ticks(town, is_in_line)
+    [(link, handle)], body = inquired(town), town.client._waiting[0].action.body
+    handle(Standing(town.newest, record := record_with(town.client.key or Key(), 1, last + 2)))
+    await spin()
+    assert ((await expired).kind, applied.done()) == ("expired", False)
+    _, asked, every_tick = link.search.call_args.args
+    assert (asked, every_tick) == (range(last + 1, body.expiry + 1), False)
+    handle([Found(asked, last + 2, [Mock(action=body.id, key=body.key, sequence=body.sequence)])])
+    assert ((await applied).kind, town.client.record, town.client.tick.number) == ("applied", record, last)
+    assert link.task.done() == is_in_line
+
+
+@story
+async def test_a_waiter_asks_elsewhere_if_its_gateway_gives_no_standing(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    await two_actions_and_no_more_ticks(town, is_in_line=True)
+    [(first, _)] = inquired(town)
+    town.run(4)
+    [(second, _)] = inquired(town)
+    assert first.url != second.url
+
+
+@story
+async def test_one_search_proves_each_tick_of_many_lives(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    [call], (own, handle) = await actions_across_a_gap(town, 1, None), town.links[0]
+    life = own.recall.call_args.args[0]
+    town.now += 1.1
+    town.client._stream.steer()
+    assert own.inquire.called
+    handle(Standing(own.brought, b"\xff"))
+    handle([Found(life, life[-1], [])])
+    assert own.search.call_args.args[1:] == (life, True)
+    handle([Found(range(number, life.stop), number, []) for number in life])
+    assert (await call).kind == "expired"

@@ -145,10 +145,10 @@ def test_entities_pages_and_scenes_are_proved_or_refused(founding: Founding) -> 
 def test_the_messages_that_this_client_uses_have_the_same_bytes() -> None:
     for name, message in VECTORS["messages"].items():
         if not name.startswith(("ping", "pong")):
-            is_request = name.startswith(("hello", "submit", "recall:", "lean", "filler: to"))
+            is_request = name.startswith(("hello", "submit", "recall:", "inquire", "search", "lean", "filler: to"))
             request = layouts.Hello | layouts.Submit | layouts.Recall | layouts.LeanRequest | layouts.FillerRequest
-            value = decode(request if is_request else layouts.Reply, raw(message))
-            assert name.startswith(type(value).__name__.lower().removesuffix("request"))
+            value = decode(request | layouts.Inquire | layouts.Search if is_request else layouts.Reply, raw(message))
+            assert name.startswith(type(value).__name__.lower().removesuffix("request").removesuffix("reply"))
             assert value.encode().hex() == message
 
 

@@ -1224,7 +1224,7 @@ test("closing ends the wait of an expired action for the fate of a later one", a
 });
 
 // journal/bugs/A12-a-gap-hides-receipts.md
-test.fails("a far client keeps its honest witness while it searches a long gap", async () => {
+test("a far client keeps its honest witness while it searches a long gap", async () => {
   await play();
   script.recallMs = 400;
   script.changes = { allowance: { spent: 0, at: START + 270 } };

@@ -17,10 +17,16 @@ function keysAfter(...sequences: number[]) {
   return [{ public: KEY.public, owner: true, revoked_at: null, window }];
 }
 
+/** As it is put to a witness that knows no search. */
+function recall(gaps: Gaps) {
+  const asked = gaps.question();
+  return asked?.everyTick ? { from: asked.from, through: asked.from } : asked;
+}
+
 /** `truth` has the number that was used in each tick. Returns the ticks that were news. */
 function search(gaps: Gaps, truth: Record<number, number>, isHiding: boolean): number[] {
   const news = [];
-  for (let asked; (asked = gaps.question());) {
+  for (let asked; (asked = recall(gaps));) {
     let tick = isHiding ? asked.through : asked.from;
     while (tick < asked.through && !(tick in truth)) tick++;
     if (gaps.handleAnswer(asked.from, tick, tick in truth ? [numbered(truth[tick]!)] : [])) news.push(tick);
@@ -76,7 +82,7 @@ test("after a long halt, an action that did not apply needs no old tick", () => 
 /** What is asked of an honest witness, if no tick has a receipt. */
 function questions(gaps: Gaps): string[] {
   const all = [];
-  for (let asked; (asked = gaps.question()); all.push(`${asked.from}-${asked.through}`))
+  for (let asked; (asked = recall(gaps)); all.push(`${asked.from}-${asked.through}`))
     gaps.handleAnswer(asked.from, asked.through, []);
   return all;
 }

@@ -141,6 +141,10 @@ export interface Witness {
     "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure" | "full";
   /** Its link is full, so it sends each tick seven ticks late, and without surroundings. */
   trails?: boolean;
+  /** Its link is so full that a stream gets no tick. */
+  starves?: boolean;
+  /** It refuses inquiries, as 0.2.0 does. */
+  isOld?: boolean;
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
   /** What it says of every action. */
@@ -267,11 +271,16 @@ export class ScriptedWorld {
         const request = decode(Request, frame);
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
+        if (request.type === "search") return this.#search(link, request);
+        if (request.type === "inquire" && !link.witness.isOld) {
+          const { certificate, record } = this.#updates.get(Math.min(this.newest, link.witness.stuckAt))!;
+          return this.#answer(link, { type: "standing", certificate, record: record! });
+        }
         if (request.type === "ping") return this.#pong(link, request.number);
         if (request.type === "record") return void (link.wantsRecord = true);
         if (request.type === "filler") return void this.fillers++;
         // As a gateway of the release before lean scenes does.
-        if (request.type === "lean") {
+        if (request.type === "lean" || request.type === "inquire") {
           const refusal = encode(Reply, { type: "refusal", action: null, reason: "malformed", is_final: true });
           return void setTimeout(() => this.links.has(link) && handlers.frame(refusal), 5);
         }
@@ -302,8 +311,23 @@ export class ScriptedWorld {
     let tick = link.witness.is === "hiding" ? through : from;
     while (tick < through && this.#updates.get(tick)!.receipts!.receipts.length === 0) tick++;
     const { certificate, receipts } = this.#updates.get(tick)!;
-    const recalled = encode(Reply, { type: "recalled", certificate, receipts: receipts! });
-    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), this.recallMs);
+    this.#answer(link, { type: "recalled", certificate, receipts: receipts! });
+  }
+
+  #search(link: Link, { from, through, every_tick }: Extract<Request, { type: "search" }>): void {
+    const updates = Array.from({ length: Math.min(128, through - from + 1) }, (_, at) => this.#updates.get(from + at)!);
+    const ticks = updates
+      .filter((it) => every_tick || it === updates.at(-1) || it.receipts!.receipts.length > 0)
+      .map(({ certificate, receipts }) => ({ certificate, receipts: receipts! }));
+    const forged = ticks.find(({ certificate }) => certificate.header.tick === link.witness.forges);
+    if (forged)
+      forged.certificate = { ...forged.certificate, header: { ...forged.certificate.header, inputs: "ab".repeat(32) } };
+    this.#answer(link, { type: "found", ticks });
+  }
+
+  #answer(link: Link, reply: Reply): void {
+    if (link.witness.is === "silent") return;
+    setTimeout(() => this.links.has(link) && link.handlers.frame(encode(Reply, reply)), this.recallMs);
   }
 
   #knock(link: Link, body: ActionBody): void {
@@ -323,6 +347,7 @@ export class ScriptedWorld {
     const newest = Math.min(this.newest, witness.stuckAt);
     send({ type: "status", newest });
     for (const handover of witness.handovers ?? []) send({ type: "handover", handover });
+    if (witness.starves) return;
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
     while (link.next <= newest - (witness.trails ? 7 : 0)) {
       const update = this.#updates.get(link.next++)!;

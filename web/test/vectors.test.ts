@@ -139,7 +139,7 @@ describe("the protocol", () => {
   });
 
   test.each<[string, any]>(Object.entries(vectors.messages))("message %s", (name, hex) => {
-    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:|lean|filler: to)/.test(name)
+    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:|inquire|search|lean|filler: to)/.test(name)
       ? layouts.Request
       : layouts.Reply;
     expect(name.startsWith(read(codec, hex).type)).toBe(true);

@@ -124,7 +124,7 @@ class Bot:
         if fate.kind != "applied":
             raise Rejected(fate)
         # A tick from history shows nothing to act on next. A view may not come for as long as the link is full.
-        await self.client.until(lambda tick: tick.record is not None)
+        await self.client.until(lambda tick: tick.record is not None or tick.number < fate.tick)
         with _certified():
             outcome: Outcome = decode(Outcome, fate.outcome)
         return outcome

@@ -5,9 +5,10 @@ import { encode, toHex, type Hex } from "./borsh.ts";
 import { Calls } from "./calls.ts";
 import { Emitter } from "./emitter.ts";
 import type { Game, Types } from "./game.ts";
-import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
+import type { Numbered, Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Health } from "./health.ts";
+import type { Found, Standing } from "./inquiry.ts";
 import { savable } from "./json.ts";
 import { leapFrom, RESTART_GAP } from "./leap.ts";
 import { Outbox } from "./outbox.ts";
@@ -19,7 +20,7 @@ import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import { listOf } from "./protocol/named.ts";
 import { areaIndex } from "./protocol/proofs.ts";
-import { accountVerbOf } from "./protocol/records.ts";
+import { accountVerbOf, type Account } from "./protocol/records.ts";
 import { areasAround } from "./protocol/scenes.ts";
 import { addedSlotsMax, IDS_MAX } from "./protocol/seats.ts";
 import type { Surroundings, Verified } from "./protocol/verifier.ts";
@@ -40,10 +41,6 @@ const LIFE_TICKS_USEFUL = 3;
 const ALIVE_MAX = 256;
 /** With those that only wait for the proof of their expiry, as in a long halt. */
 const PENDING_MAX = 4_096;
-/** A witness that has not found a gap's receipts in this time is left. */
-const RECALL_MS_MAX = 10_000;
-/** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
-const RECALL_STRIDE_TICKS = 32;
 /** The ids of voters, which can be followed as citizens are. */
 const IDS_END = 2 ** 24;
 export const LAPSED =
@@ -109,10 +106,16 @@ function checkFollow(known: string, { record: { game, world } }: Founding, follo
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const changesKeys = ([tag]: Uint8Array) => (accountVerbOf(tag) ?? "join") !== "join";
 
+/** Null for a record that is no citizen's, or not ours. */
+const keysOf = (me: Account | null | undefined, record: Uint8Array | null) =>
+  me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
+
 interface Promised<T extends Types> {
   id: Hex;
   action: Action;
   giveUpAt: number;
+  /** Up to this tick, any receipt of its number that the stream has not shown is sought. */
+  lookedThrough: number;
   resolve(fate: Fate<T>): void;
   reject(error: Error): void;
 }
@@ -124,8 +127,6 @@ export interface ClientOptions extends StreamOptions {
    * other's waiting actions. Set this to false only if no other run ever uses the key.
    */
   leaps?: boolean;
-  /** If false, skipped ticks are searched only for this client's own actions. A full search may ask for each tick. */
-  recallsOthers?: boolean;
   /** Told our place in line while the world is full, also before `join` or `rejoin` has returned. */
   onInLine?: (place: PlaceInLine) => void;
 }
@@ -140,7 +141,7 @@ export interface ActOptions {
   onSigned?: (signed: Hex) => unknown;
 }
 
-type ClientEvents<T extends Types> = Omit<StreamEvents, "verified" | "recalled"> & {
+type ClientEvents<T extends Types> = Omit<StreamEvents, "verified" | "found" | "standing"> & {
   tick: Tick<T>;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
@@ -160,9 +161,8 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #isReplaced = false;
   readonly #stream: Stream;
   readonly #pending = new Set<Promised<T>>();
-  readonly #gaps: Gaps;
-  /** Since when the present witness has been asked about gaps. */
-  #recallingSince: number | null = null;
+  /** A record that came before its tick, as in line. Empty unless it is our citizen's. */
+  #standing: Standing = { tick: 0, record: new Uint8Array() };
   /** The receipts that came without the record, in ticks from history. */
   #unrecorded: Numbered[] = [];
   /** As last proved. Empty unless it is our citizen's. */
@@ -189,14 +189,13 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     readonly founding: Founding,
     gateways: Gateways,
     follow: Follow,
-    { key, leaps = true, recallsOthers, onInLine, ...options }: ClientOptions = {},
+    { key, leaps = true, onInLine, ...options }: ClientOptions = {},
   ) {
     super();
     checkFollow(game.name, founding, follow);
     this.follow = frozen(structuredClone(follow));
     this.key = key;
     this.#leaps = leaps;
-    this.#gaps = new Gaps(recallsOthers);
     const stream = new Stream(founding, gateways, this.follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
@@ -205,14 +204,11 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
       if (health === "two_chains") this.#end(new TwoChains());
     });
     stream.on("left", (left) => this.emit("left", left));
-    stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
+    stream.on("found", (found) => this.#handleFound(found));
+    stream.on("standing", (standing) => this.#handleStanding(standing));
     if (onInLine) this.on("in_line", onInLine);
     stream.on("in_line", (place) => this.emit("in_line", place));
-    stream.on("connected", (connected) => {
-      this.#recallingSince = null;
-      this.#askAboutGaps();
-      this.emit("connected", connected);
-    });
+    stream.on("connected", (connected) => this.emit("connected", connected));
     stream.on("refused", (refused) => this.emit("refused", refused));
   }
 
@@ -343,7 +339,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const [id, firstTick, isUrgent] = [actionId(action.body), expiry - LIFE_TICKS, changesKeys(bytes)];
     return new Promise<Fate<T>>((resolve, reject) => {
       // Its fate is watched from now on, since the caller may send it by another way.
-      const promised = { id, action, giveUpAt, resolve, reject };
+      const promised = { id, action, giveUpAt, lookedThrough: 0, resolve, reject };
       this.#pending.add(promised);
       const send = () => {
         if (!this.#pending.has(promised)) return;
@@ -358,7 +354,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     });
   }
 
-  /** The citizen's record as last proved, in `tick.recordTick`. */
+  /** The citizen's record as last proved: in `tick.recordTick`, or later while the stream is far behind. */
   get me(): T["citizen"] {
     if (!this.#newest) throw new Error("no tick has come yet: await next() first");
     if (!this.#me) throw new Error("the citizen is not in the world");
@@ -491,61 +487,75 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const [before, recordBefore] = [this.#newest, this.#record];
     [this.tick, this.#newest] = [tick, { tick: tick.tick, boundaryMs: tick.boundaryMs, recordTick: tick.recordTick }];
     if (record) this.#record = me ? record : new Uint8Array();
-    this.#me = me ?? this.#citizenIn(this.#record);
+    this.#me =
+      this.#standing.tick > tick.recordTick
+        ? this.#citizenIn(this.#standing.record)
+        : (me ?? this.#citizenIn(this.#record));
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
       const pending = [...this.#pending]
         .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
         .map(({ action }) => action.body);
-      const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
-      this.#gaps.open(gap, this.#citizenIn(recordBefore)?.keys ?? [], after, this.#unrecorded, pending);
-      this.#askAboutGaps();
+      const { inquiry } = this.#stream;
+      inquiry.gaps.open(gap, this.#citizenIn(recordBefore)?.keys ?? [], keysOf(me, record), this.#unrecorded, pending);
+      inquiry.steer();
     }
     if (record) this.#unrecorded = [];
 
     this.#settle(tick.tick, receipts);
     const now = performance.now();
-    if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) this.#stream.complain();
     [this.#tickAt, this.#ageLeastMs] = [now, Math.min(this.#ageLeastMs, Date.now() - tick.boundaryMs)];
     this.#calls.wake();
     if (gap) this.emit("skipped", gap);
     this.emit("tick", tick);
   }
 
-  #handleRecalled({ from, tick, receipts }: StreamEvents["recalled"]): void {
+  #handleFound({ tick, receipts, isNews }: Found): void {
     let outcomes: T["outcome"][];
     try {
       outcomes = this.#outcomesOf(receipts);
     } catch (error) {
       return this.#endAsOutdated(tick, error);
     }
-    if (this.#gaps.isLong && tick - (tick % RECALL_STRIDE_TICKS) >= from) this.#recallingSince = null;
-    const isNews = this.#gaps.handleAnswer(from, tick, receipts);
     this.#settle(tick, receipts);
-    this.#askAboutGaps();
     if (isNews) this.emit("recalled", { tick, outcomes });
   }
 
-  #askAboutGaps(): void {
-    const question = this.#gaps.question();
-    this.#recallingSince = question && (this.#recallingSince ?? performance.now());
-    if (question) this.#stream.recall(question);
+  #handleStanding({ tick, record }: Standing): void {
+    let me: T["citizen"] | null;
+    try {
+      me = this.#citizenIn(record);
+    } catch (error) {
+      return this.#endAsOutdated(tick, error);
+    }
+    if (me && this.key && !isStillOf(me, this.key.public, this.safeUntil ?? Infinity)) me = null;
+    [this.#me, this.#standing] = [me, { tick, record: me ? record : new Uint8Array() }];
+    for (const promised of this.#pending) {
+      const ticks = { from: Math.max(this.#newest!.tick, promised.lookedThrough) + 1, through: tick };
+      this.#stream.inquiry.ahead.openAhead(ticks, keysOf(me, record), promised.action.body);
+      promised.lookedThrough = tick;
+    }
+    this.#settle(tick, []);
   }
 
   #settle(tick: number, receipts: Receipt[]): void {
+    const { gaps, ahead } = this.#stream.inquiry;
     for (const promised of this.#pending) {
-      const { id, action, resolve } = promised;
+      const { id, action, lookedThrough, resolve } = promised;
+      const { expiry } = action.body;
+      const isPassed = expiry <= this.#newest!.tick || (expiry <= lookedThrough && !ahead.mayHold(action.body));
       const fate = fateIn(tick, receipts, action.body, id);
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
       if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(this.game, action, tick, fate)) });
-      else if (action.body.expiry > this.#newest!.tick || this.#gaps.mayHold(action.body)) continue;
-      else resolve(readFate(this.game, action, action.body.expiry, { type: "expired" }));
+      else if (!isPassed || gaps.mayHold(action.body)) continue;
+      else resolve(readFate(this.game, action, expiry, { type: "expired" }));
       this.#pending.delete(promised);
+      ahead.forget(action.body);
       this.#stream.settle(id, !hasReceipt);
     }
-    this.#release(this.#newest!.recordTick);
+    this.#release(Math.max(this.#newest!.recordTick, this.#standing.tick));
   }
 
   #release(recordTick: number): void {

@@ -27,6 +27,8 @@ export interface Numbered {
 }
 
 type Keys = Account["keys"];
+/** The keys of a record, with the tick of the citizen's last action. Null for one that is no citizen's, and so proves nothing. */
+type After = { keys: Keys; actedAt: number } | null;
 type Window = Keys[number]["window"];
 
 /** A number that may have a receipt in these ticks. */
@@ -62,6 +64,12 @@ export function isUsed({ highest, used }: Window, sequence: bigint): boolean {
   return highest - sequence >= WINDOW_NUMBERS || ((byte >> (bit & 7)) & 1) === 1;
 }
 
+/**
+ * The keys, if their windows show every number that was used from this tick on. The rules forget a used number only in
+ * an action that comes more than an action's life later.
+ */
+const keptSince = (after: After, tick: number) => (after && after.actedAt <= tick + LIFE_TICKS ? after.keys : null);
+
 /** The numbers that had a receipt between two records. Null if the windows cannot tell. */
 function usedSince(before: Keys, after: Keys): Numbered[] | null {
   const numbers: Numbered[] = [];
@@ -90,31 +98,35 @@ export class Gaps {
   constructor(readonly recallsOthers = true) {}
 
   /**
-   * `after` has the tick of the citizen's last action, and is null for a record that is no citizen's, which proves
-   * nothing. `shown` are the receipts that came since `before` was proved, those of the tick after the gap included.
+   * `shown` are the receipts that came since `before` was proved, those of the tick after the gap included.
    * `pending` are the actions whose numbers have no receipt in that tick.
    */
-  open(
-    gap: Ticks,
-    before: Keys,
-    after: { keys: Keys; actedAt: number } | null,
-    shown: Numbered[],
-    pending: ActionBody[],
-  ): void {
-    // The rules forget a used number only in an action that comes more than an action's life later.
-    const kept = after && after.actedAt <= gap.from + LIFE_TICKS ? after.keys : null;
+  open(gap: Ticks, before: Keys, after: After, shown: Numbered[], pending: ActionBody[]): void {
+    const kept = keptSince(after, gap.from);
     if (after && this.recallsOthers) {
       // No receipt is later than the citizen's last action.
       const ticks = { from: gap.from, through: Math.min(gap.through, after.actedAt) };
       const listed = kept && this.#sought.length < SOUGHT_MAX ? usedSince(before, kept) : null;
       for (const number of listed ?? [null]) if (!shown.some(isSame(number))) this.#seek(gap.from, number, ticks);
     }
-    for (const { key, sequence, expiry } of pending) {
-      if (kept && !isUsed(windowOf(kept, key), sequence)) continue;
-      // Only within the action's life is a number sure to be used at most once.
-      const [from, through] = [Math.max(gap.from, expiry - LIFE_TICKS), Math.min(gap.through, expiry)];
-      this.#seek(gap.from, { key, sequence }, { from, through });
-    }
+    for (const action of pending) this.#seekAction(gap.from, gap, after, action);
+  }
+
+  /** For ticks that the stream has not come to, up to that of the record. Each action has its own first. All share one walk. */
+  openAhead(ticks: Ticks, after: After, action: ActionBody): void {
+    this.#seekAction(0, ticks, after, action);
+  }
+
+  #seekAction(gap: number, ticks: Ticks, after: After, { key, sequence, expiry }: ActionBody): void {
+    // Only within the action's life is a number sure to be used at most once.
+    const [from, through] = [Math.max(ticks.from, expiry - LIFE_TICKS), Math.min(ticks.through, expiry)];
+    const kept = keptSince(after, from);
+    if (!kept || isUsed(windowOf(kept, key), sequence)) this.#seek(gap, { key, sequence }, { from, through });
+  }
+
+  /** The action of this number has its fate. */
+  forget(number: Numbered): void {
+    this.#sought = this.#sought.filter((one) => !isSame(one.number)(number));
   }
 
   #seek(gap: number, number: Numbered | null, { from, through }: Ticks): void {
@@ -131,9 +143,24 @@ export class Gaps {
     return this.#sought.every(isLong);
   }
 
-  question(): Ticks | null {
+  /** Whether any number is sought. */
+  get mayHoldAny(): boolean {
+    return this.#sought.some(({ number }) => number !== null);
+  }
+
+  /** One question serves all numbers in the same pass through the same gap. With `everyTick`, each tick must be proved. */
+  question(): (Ticks & { everyTick: boolean }) | null {
     const [first] = this.#sought.toSorted(byRank);
-    return first ? { from: first.next, through: first.isThorough ? first.next : first.through } : null;
+    if (!first) return null;
+    const isInPass = (one: Sought) =>
+      one.gap === first.gap && one.isThorough === first.isThorough && isLong(one) === isLong(first);
+    const through = this.#sought.filter(isInPass).reduce((last, one) => Math.max(last, one.through), 0);
+    return { from: first.next, through, everyTick: first.isThorough };
+  }
+
+  /** No earlier tick can be asked for again. */
+  get #firstOpen(): number {
+    return this.#sought.reduce((least, one) => Math.min(least, one.isThorough ? one.next : one.from), Infinity);
   }
 
   /**
@@ -142,7 +169,7 @@ export class Gaps {
    */
   handleAnswer(from: number, tick: number, receipts: Numbered[]): boolean {
     const isFound = (one: Sought) => one.from <= tick && tick <= one.through && receipts.some(isSame(one.number));
-    const isNews = receipts.length > 0 && !this.#found.includes(tick);
+    const isNews = receipts.length > 0 && tick >= this.#firstOpen && !this.#found.includes(tick);
     if (isNews) this.#found.push(tick);
     this.#sought = this.#sought.filter((one) => {
       if (isFound(one)) return false;
@@ -150,7 +177,7 @@ export class Gaps {
       if (one.next > one.through && !one.isThorough) [one.next, one.isThorough] = [one.from, true];
       return one.next <= one.through;
     });
-    const first = this.#sought.reduce((least, one) => Math.min(least, one.isThorough ? one.next : one.from), Infinity);
+    const first = this.#firstOpen;
     this.#found = this.#found.filter((found) => found >= first);
     return isNews;
   }

@@ -149,6 +149,8 @@ export const Request = b.union({
   record: {},
   lean: {},
   filler: {},
+  inquire: { citizen: b.u32 },
+  search: { citizen: b.u32, from: b.u64, through: b.u64, every_tick: b.bool },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -217,8 +219,10 @@ export const Reply = b.union({
     siblings: HashChanges,
   },
   filler: {},
+  standing: { certificate: Certificate, record: EntityProof },
+  found: { ticks: b.list(b.struct({ certificate: Certificate, receipts: ReceiptsProof })) },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
 export type Named = Extract<Reply, { type: "named" }>;
-export type Recalled = Extract<Reply, { type: "recalled" }>;
+export type Recalled = Extract<Reply, { type: "found" }>["ticks"][number];

@@ -3,6 +3,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
+import { stateHash } from "./hashes.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
 import { expand } from "./lean.ts";
 import type { NamedValue, Naming } from "./named.ts";
@@ -13,6 +14,7 @@ import { areasAround, census, Meter, Scene } from "./scenes.ts";
 /** A tick younger than this never comes from history. */
 export const YOUNG_TICKS = 6;
 const SKIP_TICKS = 16n;
+const SEARCH_TICKS_MAX = 128;
 /** The `skip_from` of a hello that wants no tick skipped. */
 export const EVERY_TICK = 2n ** 64n - 1n;
 
@@ -45,6 +47,24 @@ export interface Verified {
   readonly record: Uint8Array | null;
   readonly surroundings: Surroundings | null;
   readonly named: NamedValue[];
+}
+
+/** The ticks of an answer about those `asked`, each with all of the citizen's receipts in it. */
+export function verifyFound(
+  founding: Founding,
+  citizen: number,
+  asked: { from: number; through: number },
+  ticks: Recalled[],
+): { tick: number; receipts: Receipt[] }[] {
+  check(ticks.length >= 1 && ticks.length <= SEARCH_TICKS_MAX, "it recalled no tick, or too many");
+  return ticks.map(({ certificate, receipts }, place) => {
+    const [{ header }, before, after] = [certificate, ticks[place - 1], ticks[place + 1]];
+    const from = before ? before.certificate.header.tick + 1 : asked.from;
+    check(from <= header.tick && header.tick <= asked.through, "it recalled a tick that was not asked for");
+    // Headers chain, so the last certificate proves a run of ticks.
+    if (after?.certificate.header.previous !== stateHash(header)) founding.verify(certificate);
+    return { tick: header.tick, receipts: verifyReceipts(header, citizen, receipts) };
+  });
 }
 
 export class Verifier {
@@ -126,13 +146,6 @@ export class Verifier {
   /** No tick is certified before its boundary, so any certificate shows how late it is at least. */
   noteTime({ boundaryMs }: Certified, monotonicMs = performance.now()): void {
     this.#offsetMs = Math.max(this.#offsetMs, boundaryMs - monotonicMs);
-  }
-
-  /** All of the followed citizen's receipts in that tick. */
-  verifyRecalled({ certificate, receipts }: Recalled): Receipt[] {
-    check(this.follow.type === "citizen", "no citizen is followed");
-    this.founding.verify(certificate);
-    return verifyReceipts(certificate.header, this.follow.citizen, receipts);
   }
 
   #surroundings(header: Header, update: NonNullable<Update["surroundings"]>, last: Verified | null): Surroundings {
