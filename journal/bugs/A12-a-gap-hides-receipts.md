@@ -21,5 +21,5 @@ Of long gaps: "another key's receipt is found in a gap of over 256 ticks", and "
 In Rust: `a_thief_cannot_hide_a_receipt_in_a_gap_under_a_number_that_was_passed_over`, `the_receipts_of_another_device_are_recalled_after_a_long_gap`
 and `a_long_gap_is_searched_to_its_end_and_holds_up_no_fate`.
 
-**Open.** "a far client keeps its honest witness while it searches a long gap" is expected to fail. A move loses none of the search, and the moves are bounded by their backoff.
-More patience was weighed and not built: a cheat chooses its own round trip, so it could slow the search until that falls behind the world. A fix needs one question for many ticks, which is a new message.
+**Far clients.** More patience was weighed and not built: a cheat chooses its own round trip, so it could slow the search until that falls behind the world.
+[One question for many ticks](../fates-without-ticks.md) fixed it later, and "a far client keeps its honest witness while it searches a long gap" passes.

@@ -1,7 +1,7 @@
 """The questions by which fates come without their ticks (docs/reference/protocol.md, "Fates without ticks").
 
-They go to the own witness. A client that stands in line has none, and opens a side link for them, which says no hello
-and is no part of the policy.
+They go to the own witness. A client that stands in line has none, or one that brings nothing. It opens a side link for
+them, which says no hello and is no part of the policy.
 """
 
 from collections.abc import Callable
@@ -44,11 +44,24 @@ class Inquiry:
         self._side: Side | None = None
         # Where a side link has last failed, since the client had a witness.
         self._failed_at: str | None = None
+        # The last gateway that has said to wait since the last tick, and when that tick came.
+        self.full_at: str | None = None
+        self._tick_ms = 0
         self._due_ms: int | None = None
         self._lacks_fates = False
 
-    def steer(self, own: Link | None, lacks_fates: bool, now_ms: int) -> bool:
-        """`lacks_fates` if actions wait for ticks that do not come. Returns whether the own witness is unhelpful."""
+    def handle_joined(self) -> None:
+        self._failed_at = self.full_at = None
+
+    def handle_tick(self, now_ms: int) -> None:
+        self.full_at, self._tick_ms = None, now_ms
+
+    def steer(self, own: Link | None, lag: int, has_actions: bool, now_ms: int) -> bool:
+        """The own witness claims `lag` ticks that it has not sent. Returns whether it is unhelpful."""
+        is_behind = lag >= BEHIND_TICKS
+        if self.full_at and now_ms >= self._tick_ms + PAUSE_MS and not is_behind:
+            own = None
+        lacks_fates = has_actions and (not own or is_behind)
         self._lacks_fates, question = lacks_fates, self.gaps.question()
         if side := self._side:
             if own or not lacks_fates or (side.has_answered and not question):
@@ -61,8 +74,6 @@ class Inquiry:
         elif link and question:
             link.recall(question.ticks[:1] if question.every_tick else question.ticks)
 
-        if own:
-            self._failed_at = None
         if not (own and question):
             self._searching = None
         elif not self._searching or self._searching[0] is not own:
@@ -91,9 +102,9 @@ class Inquiry:
         self._searcher, is_news = link, self._lacks_fates and self._on_standing(answer)
         if self._side and self._side.link is link:
             self._side.has_answered = True
-            # A gateway that stands still could answer for ever.
+            # A gateway that stands still could answer for ever. In a halt all do, and the own witness is as good.
             if not is_news:
-                self._failed_at = link.url
+                self._failed_at, self.full_at = link.url, None
 
     def handle_side(self, link: Link, event: Event) -> None:
         if not self._side or self._side.link is not link or event in ("opened", "heard"):

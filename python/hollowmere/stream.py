@@ -10,7 +10,7 @@ from . import layouts
 from .actions import LIFE_TICKS
 from .doors import REFUSALS, Answers
 from .gateways import Gateways, Unreachable
-from .inquiry import BEHIND_TICKS, Inquiry
+from .inquiry import Inquiry
 from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
 from .link import Event, Link
 from .policy import Input, Output, Policy, Settings
@@ -112,15 +112,16 @@ class Stream:
 
     def _ask_about_fates(self) -> None:
         lag = self._newest.get(self._policy.own or 0, 0) - self._last.number if self._last else 0
-        lacks_fates = bool(self._actions) and (not self.own or lag >= BEHIND_TICKS)
-        if not self._is_closed and self._inquiry.steer(self.own, lacks_fates, _now_ms()):
+        lag = 0 if self._policy.is_silent(_now_ms()) else lag
+        if not self._is_closed and self._inquiry.steer(self.own, lag, bool(self._actions), _now_ms()):
             self._tell(Input("unhelpful"))
 
     def _dial_side(self, failed_at: str | None) -> Link | None:
         """Only in line, and first where the client has its place. After a failure, at the next of all gateways."""
-        if self._policy.best_line is None or not self._usable:
+        full_at = self._inquiry.full_at if self._policy.best_line is None else self._urls[self._policy.best_line]
+        if not full_at or not self._usable:
             return None
-        first = self._urls.index(failed_at) + 1 if failed_at else self._policy.best_line
+        first = self._urls.index(failed_at) + 1 if failed_at else self._urls.index(full_at)
         url = next(url for url in self._urls[first:] + self._urls if url in self._usable)
 
         def handle(event: Event) -> None:
@@ -168,6 +169,7 @@ class Stream:
                 if not self._last or event.number > self._last.number:
                     self._on_tick(event)
                     self._last = event
+                    self._inquiry.handle_tick(_now_ms())
                 age_ms, lacks, receipts = self._age_ms(event), is_bare(event, self._follow), len(event.receipts)
                 self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
             case Standing() | list():
@@ -184,7 +186,7 @@ class Stream:
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
             case Wait():
-                self.line_url, self.earlier = link.url, None
+                self.line_url, self._inquiry.full_at, self.earlier = link.url, link.url, None
                 self.was_put_in_line.set()
                 self._places[self._urls.index(link.url)] = event
                 self._tell(Input("wait", number, ahead=event.ahead, return_ms=event.return_ms))
@@ -208,6 +210,8 @@ class Stream:
             case "hello":
                 link = self._links[output.link]
                 link.greet(self._follow, self._last, self.clock, output.spare_ticks, self._names, self.earlier)
+            case "joined":
+                self._inquiry.handle_joined()
             case "ping":
                 self._links[output.link].ping()
             case "submit":

@@ -605,6 +605,18 @@ async def test_fates_and_the_record_come_without_their_ticks(monkeypatch: pytest
 
 
 @story
+async def test_a_player_whose_witness_is_cut_off_asks_a_full_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.stuck_at["http://w0"], town.full = town.newest, set(town.urls[1:])
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    call = asyncio.create_task(town.client.act(b"hello"))
+    await spin()
+    town.run(7)
+    [(side, _)] = inquired(town)
+    assert town.client.url == "http://w0" != side.url and not call.done()
+
+
+@story
 async def test_a_waiter_asks_elsewhere_if_its_gateway_gives_no_standing(monkeypatch: pytest.MonkeyPatch) -> None:
     town = Town(monkeypatch)
     await two_actions_and_no_more_ticks(town, is_in_line=True)

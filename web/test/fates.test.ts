@@ -47,7 +47,11 @@ async function comeBack(awayTicks: number, ...changes: Partial<Witness>[]): Prom
   script.witnesses[0]!.is = "dead";
   script.serve();
   script.witnesses.forEach((witness, at) => Object.assign(witness, { is: "honest" }, changes[at] ?? changes.at(-1)));
-  for (let i = 0; i < LIMIT_TICKS; i++) {
+  await pass(LIMIT_TICKS);
+}
+
+async function pass(ticks: number): Promise<void> {
+  for (let i = 0; i < ticks; i++) {
     await vi.advanceTimersByTimeAsync(600);
     script.certify();
     script.serve();
@@ -69,6 +73,15 @@ test.each<[string, ...Partial<Witness>[]]>([
   expect(fates.toSorted()).toEqual(BOTH);
   expect([client.tick!.tick, client.me.name]).toEqual([START, "Ada, later"]);
 });
+
+test.each<Partial<Witness>>([{ is: "silent" }, { stuckAt: START }])(
+  "a full gateway gives the fates that the own one does not (%o)",
+  async (own) => {
+    script.witnesses.forEach((witness, at) => Object.assign(witness, at === 0 ? own : { is: "full" }));
+    await pass(LIMIT_TICKS);
+    expect([fates, client.url]).toEqual([[["applied", 1]], "http://w0"]);
+  },
+);
 
 test("a far client has its fates in time though each tick of their lives must be proved", async () => {
   script.changes = { allowance: { spent: 0, at: START + 120 } };

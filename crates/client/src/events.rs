@@ -13,7 +13,7 @@ use std::{ops::Range, sync::Arc};
 #[cfg_attr(test, derive(serde::Serialize))]
 pub struct LinkId(pub u32);
 
-/// I/O for the caller to do. At most two links are open at a time, and a third while the client stands in line.
+/// I/O for the caller to do. At most two links are open at a time, and a third while full gateways tell the client to wait.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     /// To be answered with `handle_connected` or `handle_closed`.

@@ -339,7 +339,7 @@ impl<C: Connection> Conversation<'_, C> {
             Question::Standing(citizen) => {
                 inquiries.inquire(citizen, self.delivery, self.connection.sender());
             }
-            Question::Search(search) => inquiries.search(search, self.delivery),
+            Question::Search(search) => inquiries.search(search),
         }
     }
 

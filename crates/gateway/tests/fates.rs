@@ -72,6 +72,16 @@ fn a_player_in_line_learns_its_fates_and_then_opens_no_more_side_links() {
 }
 
 #[test]
+fn an_action_that_is_signed_in_line_has_its_fate_though_the_next_turn_is_a_minute_away() {
+    let mut town = deaf_town(0, 0);
+    town.return_ms = 60_000;
+    settles_within(&mut town, [Mood::Full(5000); 4], 5000);
+    let action = town.people[0].act(&say("anybody?"), town.now).unwrap();
+    town.smuggle(action);
+    assert!(settles_within(&mut town, [Mood::Full(5000); 4], LIMIT_MS));
+}
+
+#[test]
 fn in_line_an_action_is_not_called_expired_before_its_last_tick() {
     let mut town = deaf_town(3, 0);
     assert!(!settles_within(&mut town, [Mood::Full(5000); 4], 8000));
@@ -85,6 +95,21 @@ fn a_player_in_line_asks_elsewhere_if_its_gateway_does_not_help() {
         let mut town = deaf_town(9, 30_000);
         let moods = [bad, Mood::Full(5000), Mood::Full(5000), Mood::Full(5000)];
         assert!(settles_within(&mut town, moods, LIMIT_MS));
+    }
+}
+
+#[test]
+fn a_player_whose_witness_brings_nothing_learns_its_fates_from_a_full_one() {
+    for is_silent in [true, false] {
+        let mut town = Town::new(4, 1, 1);
+        town.act_every_ms = 0;
+        town.run(4000);
+        let action = town.people[0].act(&say("anybody?"), town.now).unwrap();
+        town.smuggle(action);
+        let own = if is_silent { Mood::Paused } else { Mood::CutOff(town.stage.newest()) };
+        let full = Mood::Full(5000);
+        assert!(settles_within(&mut town, [own, full, full, full], LIMIT_MS));
+        assert_eq!((town.people[0].waits.len(), town.people[0].client.gateway()), (1, Some(0)));
     }
 }
 

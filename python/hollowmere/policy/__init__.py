@@ -43,6 +43,9 @@ class Policy:
         """When the next timeout is due, if the last input was at `now`."""
         return min(self._links.wake_at(now), NEVER)
 
+    def is_silent(self, now: int) -> bool:
+        return self._links.is_silent(now)
+
     def is_busy(self, now: int) -> bool:
         """Whether the own door has lately said `busy`, so that actions may be held back."""
         return self._sender.busy.is_recent(now)

@@ -140,7 +140,7 @@ class Links:
         """The second link, if it gets ticks."""
         return self._second if self._second and self._second.has_stream else None
 
-    def _is_silent(self, now: int) -> bool:
+    def is_silent(self, now: int) -> bool:
         return not self.own or now >= self.own.heard_at + SILENCE_MS
 
     def is_moving(self, now: int) -> bool:
@@ -216,7 +216,7 @@ class Links:
 
     def _handle_heard(self, link: Link, now: int) -> None:
         # If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once.
-        rival = self._rival if link is self.own and self._is_silent(now) else None
+        rival = self._rival if link is self.own and self.is_silent(now) else None
         if rival and (now - rival.heard_at if rival.greeting_ms is None else rival.greeting_ms) >= TRIAL_MS // 2:
             self._tie(True, now)
         if link.greeting_ms is not None:
@@ -241,7 +241,7 @@ class Links:
             self._leave("swallowing", now)
         elif is_level and self._ties(now) >= TIES_MAX:
             self._leave_slow(now)
-        elif is_level and self._is_silent(now):
+        elif is_level and self.is_silent(now):
             self._start_carrying(link, now)
 
     def _handle_pong(self, link: Link, now: int) -> None:
@@ -355,7 +355,7 @@ class Links:
     def _judge(self, second: Link, now: int) -> None:
         """Ends a trial that is over. A rival stays for as long as neither link brings a tick."""
         # A rival that fell silent after its answer is no better, and a move would lose the own link's place.
-        if second.ahead_since is not None or (second.is_lively and self._is_silent(now)):
+        if second.ahead_since is not None or (second.is_lively and self.is_silent(now)):
             self._leave_slow(now)
         elif second.role != "rival" or (second.has_own_kept_up and self._blame):
             self._close_second()
@@ -388,7 +388,7 @@ class Links:
 
     def _leave_slow(self, now: int) -> None:
         self._rest(now)
-        self._leave("silent" if self._is_silent(now) else "stale", now)
+        self._leave("silent" if self.is_silent(now) else "stale", now)
 
     def _leave(self, why: Why, now: int) -> None:
         """Closes the own link. The rival takes its place, if there is one."""
@@ -524,7 +524,7 @@ class Links:
         self._has_lost_one = False
         self._tries += not self._tries or self._rival is not None
         # An overdue tick can open the rival just before the silence would.
-        follows_silence = is_first_rival and self._is_silent(now + SILENCE_MS // 2)
+        follows_silence = is_first_rival and self.is_silent(now + SILENCE_MS // 2)
         if follows_silence or (is_first_rival and self._is_after_halt):
             self._silences.spend(SILENCES_FREE, now)
         trial_ms = TRIAL_MS_MAX if follows_silence else self._trial_ms()

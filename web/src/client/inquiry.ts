@@ -1,6 +1,6 @@
 // The questions by which fates come without their ticks (docs/reference/protocol.md, "Fates without ticks"). They go to
-// the own witness. A client that stands in line has none, and opens a side link for them, which says no hello and is no
-// part of the policy.
+// the own witness. A client that stands in line has none, or one that brings nothing. It opens a side link for them,
+// which says no hello and is no part of the policy.
 
 import { check, decode, encode, Lie } from "./borsh.ts";
 import { Gaps, type Ticks } from "./gaps.ts";
@@ -43,10 +43,11 @@ export interface Host {
   connect: Connect;
   /** With the newest tick by its last status. */
   own(): (Asked & { newest: number }) | undefined;
+  isSilent(): boolean;
   /** The stream's last tick, if actions wait for their fates. */
   waitsAfter(): number | undefined;
   /** Where to open a side link, if the client stands in line. */
-  sideUrl(failedAt: string | undefined): string | undefined;
+  sideUrl(fullAt: string | undefined, failedAt: string | undefined): string | undefined;
   found(found: Found): void;
   standing(standing: Standing): void;
   /** The own witness leaves a question unanswered. */
@@ -70,6 +71,9 @@ export class Inquiry {
   #side: (Asked & { since: number; hasAnswered: boolean }) | null = null;
   /** Where a side link has last failed, since the client had a witness. */
   #failedAt: string | undefined;
+  /** The last gateway that has said to wait since the last tick, and when that tick came. */
+  fullAt: string | undefined;
+  #tickAt = 0;
 
   constructor(
     readonly founding: Founding,
@@ -81,15 +85,19 @@ export class Inquiry {
   }
 
   handleJoined(): void {
-    [this.#searchingSince, this.#failedAt] = [null, undefined];
+    [this.#searchingSince, this.#failedAt, this.fullAt] = [null, undefined, undefined];
     this.steer();
+  }
+
+  handleTick(): void {
+    [this.fullAt, this.#tickAt] = [undefined, performance.now()];
   }
 
   /** Does all that is due. */
   steer(): void {
     const now = performance.now();
     if (now >= (this.#searchingSince ?? Infinity) + RECALL_MS_MAX) this.host.complain();
-    const own = this.host.own();
+    const own = this.#helper();
     if (this.#side) {
       const { since, hasAnswered } = this.#side;
       const isDone = hasAnswered && !this.ahead.mayHoldAny && !this.gaps.mayHoldAny;
@@ -102,17 +110,26 @@ export class Inquiry {
     const isSlow = this.#searchingSince !== null && own !== this.#searcher;
     this.#dueAt = isSlow || this.#lacksFates() ? (this.#dueAt ?? now + FIRST_PAUSE_MS) : null;
     if (this.#side || now < (this.#dueAt ?? Infinity)) return;
-    const url = own?.url ?? this.host.sideUrl(this.#failedAt);
+    const url = own?.url ?? this.host.sideUrl(this.fullAt, this.#failedAt);
     if (url === undefined) return;
     this.#dueAt = now + PAUSE_MS;
     if (own) send(own, { type: "inquire", citizen: this.citizen! });
     else this.#openSide(url, now);
   }
 
+  /** The own link, unless it has neither brought a tick for long nor claims any, and we have found no place elsewhere. */
+  #helper(): Asked | undefined {
+    const isStuck = this.fullAt !== undefined && performance.now() >= this.#tickAt + PAUSE_MS;
+    return !isStuck || (this.#isBehind() && !this.host.isSilent()) ? this.host.own() : undefined;
+  }
+
+  #isBehind(): boolean {
+    return (this.host.own()?.newest ?? 0) - (this.host.waitsAfter() ?? Infinity) >= BEHIND_TICKS;
+  }
+
   /** Whether actions wait for ticks that the stream does not bring. */
   #lacksFates(): boolean {
-    const [last, own] = [this.host.waitsAfter(), this.host.own()];
-    return last !== undefined && (!own || own.newest - last >= BEHIND_TICKS);
+    return this.host.waitsAfter() !== undefined && (!this.#helper() || this.#isBehind());
   }
 
   #search(link: Asked): void {
@@ -158,8 +175,8 @@ export class Inquiry {
     const isNews = this.#lacksFates() && standing.tick > Math.max(this.host.waitsAfter()!, this.#standingTick);
     if (link === this.#side) {
       this.#side.hasAnswered = true;
-      // A gateway that stands still could answer for ever.
-      if (!isNews) this.#failedAt = link.url;
+      // A gateway that stands still could answer for ever. In a halt all do, and the own witness is as good.
+      if (!isNews) [this.#failedAt, this.fullAt] = [link.url, undefined];
     }
     if (isNews) {
       this.#standingTick = standing.tick;

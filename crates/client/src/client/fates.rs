@@ -27,7 +27,7 @@ impl Client {
         if seen.record.as_ref().is_some_and(|(proved_in, _)| *proved_in == tick) {
             self.unrecorded.clear();
         }
-        self.seen_at = now.instant;
+        (self.seen_at, self.inquiry.full_at) = (now.instant, None);
         self.note_age(self.age(tick, now));
         self.events.push_back(Event::Tick(seen.clone()));
         self.settle(tick, &seen.receipts, now);

@@ -106,7 +106,7 @@ impl Client {
             Reply::Wait(_) if wire.has_answered => return Err(Trouble::Goodbye(Goodbye::Busy)),
             Reply::Wait(wait @ Wait { ahead, return_ms, .. }) => {
                 self.places.insert(gateway, wait);
-                self.put_in_line_by = Some(gateway);
+                (self.put_in_line_by, self.inquiry.full_at) = (Some(gateway), Some(gateway));
                 let (ahead, return_ms) = (ahead.into(), return_ms.into());
                 self.tell(Input::Wait { link, ahead, return_ms }, now);
                 self.events.extend(self.place_in_line().map(Event::InLine));

@@ -1,9 +1,9 @@
 //! The questions by which fates come without their ticks: `docs/reference/protocol.md`, "Fates without ticks".
 //!
-//! They go to the own witness. A client that stands in line has none, and opens a *side link* for them, which says no
-//! hello and is no part of the policy.
+//! They go to the own witness. A client that stands in line has none, or one that brings nothing. It opens a *side link*
+//! for them, which says no hello and is no part of the policy.
 
-use super::Client;
+use super::{Client, small};
 use crate::{
     Command, Event, Gateway, Instant, Lie, LinkId, Now, Trouble,
     gaps::Question,
@@ -33,14 +33,16 @@ const FIRST_SIDE_LINK: u32 = 1 << 31;
 pub(super) struct Inquiry {
     open: Option<Open>,
     /// Since when the own witness has had such questions.
-    pub searching_since: Option<Instant>,
+    searching_since: Option<Instant>,
     due_at: Option<Instant>,
     /// The last link that has sent a standing, and so takes searches.
     searcher: Option<LinkId>,
     side: Option<Side>,
     side_count: u32,
     /// The gateway at which a side link has last failed, since the client had a witness.
-    pub failed_at: Option<Gateway>,
+    failed_at: Option<Gateway>,
+    /// The last gateway that has said to wait, since the last tick.
+    pub full_at: Option<Gateway>,
 }
 
 /// The open question.
@@ -60,6 +62,10 @@ struct Side {
 }
 
 impl Inquiry {
+    pub fn handle_joined(&mut self) {
+        (self.searching_since, self.failed_at, self.full_at) = (None, None, None);
+    }
+
     pub fn is_side(&self, link: LinkId) -> bool {
         self.side.as_ref().is_some_and(|side| side.link == link)
     }
@@ -67,27 +73,40 @@ impl Inquiry {
 
 impl Client {
     pub(super) fn inquiry_due_at(&self) -> Instant {
-        let can_ask = self.policy.own().is_some() || self.policy.best_line().is_some();
-        match &self.inquiry.side {
+        let Inquiry { side, due_at, full_at, .. } = &self.inquiry;
+        let can_ask = self.helper().is_some() || self.policy.best_line().or(*full_at).is_some();
+        let doubt_at = full_at.map(|_| self.seen_at + PAUSE).filter(|&at| self.now.instant < at);
+        // An action that was signed since the last input.
+        let due_at = due_at.or_else(|| self.lacks_fates().then_some(self.now.instant));
+        match side {
             Some(side) => side.since + if side.has_answered { RECALL_TIME_MAX } else { PAUSE },
-            None => self.inquiry.due_at.filter(|_| can_ask).unwrap_or(Instant::MAX),
+            None => due_at.filter(|_| can_ask).or(doubt_at).unwrap_or(Instant::MAX),
         }
+    }
+
+    /// The own link, unless it has neither brought a tick for long nor claims any, and the client has found no place elsewhere.
+    fn helper(&self) -> Option<LinkId> {
+        let (own, now) = (self.policy.own()?.0, self.now.instant);
+        let is_stuck = self.inquiry.full_at.is_some() && now >= self.seen_at + PAUSE;
+        let has_ticks = self.is_behind(own) && !self.policy.is_silent(small(now.as_ms()));
+        (!is_stuck || has_ticks).then_some(own)
+    }
+
+    fn is_behind(&self, link: LinkId) -> bool {
+        let wire = self.wires.iter().find(|wire| wire.id == link).zip(self.last_tick());
+        wire.is_some_and(|(wire, last)| wire.newest.since(last) >= BEHIND_TICKS)
     }
 
     /// Whether actions wait for ticks that the stream does not bring.
     fn lacks_fates(&self) -> bool {
-        let Some(last) = self.last_tick().filter(|_| !self.pending.is_empty()) else {
-            return false;
-        };
-        let own = self.policy.own().and_then(|own| self.wires.iter().find(|it| it.id == own.0));
-        own.is_none_or(|own| own.newest.since(last) >= BEHIND_TICKS)
+        !self.pending.is_empty() && self.helper().is_none_or(|own| self.is_behind(own))
     }
 
     pub(super) fn ask_about_fates(&mut self, now: Now) {
         if self.inquiry.searching_since.is_some_and(|at| now.instant >= at + RECALL_TIME_MAX) {
             self.tell(Input::Unhelpful, now);
         }
-        let own = self.policy.own().map(|(own, _)| own);
+        let own = self.helper();
         if let Some(side) = &self.inquiry.side {
             let has_searches = self.ahead.may_hold_any() || self.gaps.may_hold_any();
             if own.is_some() || self.pending.is_empty() || side.has_answered && !has_searches {
@@ -141,7 +160,7 @@ impl Client {
     fn open_side(&mut self, now: Now) {
         let gateway = match self.inquiry.failed_at {
             Some(failed) => self.policy.gateway_after(failed),
-            None => self.policy.best_line(),
+            None => self.policy.best_line().or(self.inquiry.full_at),
         };
         let Some(gateway) = gateway else { return };
         let link = LinkId(FIRST_SIDE_LINK | self.inquiry.side_count);
@@ -197,9 +216,9 @@ impl Client {
         let is_news = self.lacks_fates() && self.look_ahead(certified.tick(), record.record, now);
         if let Some(side) = self.inquiry.side.as_mut().filter(|side| side.link == link) {
             side.has_answered = true;
-            // A gateway that stands still could answer for ever.
+            // A gateway that stands still could answer for ever. In a halt all do, and the own witness is as good.
             if !is_news {
-                self.inquiry.failed_at = Some(side.gateway);
+                (self.inquiry.failed_at, self.inquiry.full_at) = (Some(side.gateway), None);
             }
         }
         Ok(())

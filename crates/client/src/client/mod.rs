@@ -371,7 +371,7 @@ impl Client {
                 self.commands.push_back(Command::Close { link });
             }
             Output::Joined { gateway } => {
-                (self.inquiry.searching_since, self.inquiry.failed_at) = (None, None);
+                self.inquiry.handle_joined();
                 self.places.clear();
                 self.events.push_back(Event::Joined(gateway));
             }

@@ -12,7 +12,7 @@ use futures::{
 use hollowmere_protocol::{EntityId, api::Reply};
 use std::time::Duration;
 
-/// After this long a search says how far it has come.
+/// So long after its first tick was read, a search says how far it has come.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
 /// Several times the ticks that a relay asks its witness for at once.
 const READS_MAX: usize = 32;
@@ -27,6 +27,7 @@ pub(super) struct Inquiries<'a> {
     reading: Reading<READS_MAX>,
     /// Until the search is late, or its first tick may exist, or no next search is expected any more.
     timer: Option<BoxFuture<'static, ()>>,
+    is_late: bool,
     answer: Option<BoxFuture<'a, Reply>>,
     held: (usize, Following),
 }
@@ -43,8 +44,8 @@ impl<'a> Inquiries<'a> {
         self.standing.get_or_insert_with(|| prove.boxed());
     }
 
-    pub fn search(&mut self, search: Search, delivery: &Delivery) {
-        (self.search, self.timer) = (Some(search), Some(delivery.clock.sleep(SEARCH_TIME)));
+    pub fn search(&mut self, search: Search) {
+        (self.search, self.timer, self.is_late) = (Some(search), None, false);
     }
 
     /// Takes the search as far as the ticks that have been read. Call it before each [`Self::next`].
@@ -66,9 +67,10 @@ impl<'a> Inquiries<'a> {
                     if let Some(reply) = search.handle_read(past) {
                         break Some(reply);
                     }
+                    self.timer.get_or_insert_with(|| delivery.clock.sleep(SEARCH_TIME));
                 }
-                None if self.timer.is_some() => break None,
-                None => break search.answer(),
+                None if self.is_late => break search.answer(),
+                None => break None,
             }
         };
         if search.found_bytes() > self.held.0.max(UNCOUNTED_BYTES) {
@@ -95,7 +97,7 @@ impl<'a> Inquiries<'a> {
             }
             () = self.reading.step() => {}
             () = if_any(&mut self.timer) => {
-                self.timer = None;
+                (self.timer, self.is_late) = (None, true);
                 if self.search.is_none() {
                     self.reading.forget();
                 }

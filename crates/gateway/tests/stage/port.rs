@@ -11,7 +11,7 @@ use hollowmere_host::watch;
 use hollowmere_network::Topic;
 use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
-    api::{self, Follow, Hello, Reason, Reply, Request, Resume},
+    api::{self, Follow, Hello, Reason, Recalled, Reply, Request, Resume},
     decode, encode,
     packed::Packing,
 };
@@ -213,6 +213,18 @@ impl Raw {
                 Reply::Status(_) => {}
                 reply => return Some(reply),
             }
+        }
+    }
+
+    /// The end of the open recall: its first tick with receipts. A gateway that is slow says how far it has come, and is asked on.
+    pub async fn recall(&mut self, through: Tick) -> Recalled {
+        loop {
+            let Some(Reply::Recalled(recalled)) = self.reply().await else { panic!("no answer") };
+            let tick = recalled.certificate.header.tick;
+            if tick == through || !recalled.receipts.receipts.is_empty() {
+                return recalled;
+            }
+            self.send(Request::Recall { from: tick + 1, through }).await;
         }
     }
 

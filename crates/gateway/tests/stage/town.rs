@@ -99,6 +99,8 @@ pub struct Town {
     pub answer_ms: Millis,
     /// A search is late once it has read so many ticks.
     pub search_ticks_max: usize,
+    /// What a full gateway names.
+    pub return_ms: u32,
     pub people: Vec<Person>,
     pub now: Millis,
     /// No tick is certified before this.
@@ -180,6 +182,7 @@ impl Town {
                 .collect(),
             pong_ms: vec![0; witnesses],
             answer_ms: 0,
+            return_ms: 5000,
             search_ticks_max: usize::MAX,
             moods: vec![Mood::Honest; witnesses],
             stage,
@@ -299,7 +302,11 @@ impl Town {
                             tell(&mut reply);
                         }
                         if let (Some(ahead), Reply::Status(_)) = (mood.line(), &reply) {
-                            reply = Reply::Wait(Wait { ahead, estimate_s: None, return_ms: 5000 });
+                            reply = Reply::Wait(Wait {
+                                ahead,
+                                estimate_s: None,
+                                return_ms: self.return_ms,
+                            });
                         }
                         if let (Mood::Crowded, Reply::Status(_) | Reply::Update(_)) = (mood, &reply)
                         {
@@ -507,9 +514,9 @@ impl Person {
                         opened_at: 0,
                         heartbeat_at: 0,
                     });
-                    assert!(
-                        self.wires.len() <= 2 + usize::from(self.client.place_in_line().is_some())
-                    );
+                    // The numbers of side links have their top bit set.
+                    let sides = self.wires.iter().filter(|wire| wire.link.0 >> 31 == 1).count();
+                    assert!(sides <= 1 && self.wires.len() <= 2 + sides);
                 }
                 Command::Send { link, frame } => {
                     let wire = self.wires.iter_mut().find(|wire| wire.link == link).unwrap();

@@ -101,8 +101,10 @@ async fn a_player_who_resumes_or_recalls_gets_the_same_bytes_however_long_ago_it
         }
         for from in [3, 200, 290].map(Tick) {
             twins.send(Request::Recall { from, through: from + 90 }).await;
-            let Reply::Recalled(recalled) = twins.compare().await else { panic!() };
+            let [at_the_witness, at_the_relay] = &mut twins.1;
+            let recalled = at_the_witness.recall(from + 90).await;
             assert!(!recalled.receipts.receipts.is_empty());
+            assert_eq!(at_the_relay.recall(from + 90).await, recalled);
         }
     }
     let asked = relayed.tap.follower.lock().1.clone();
@@ -145,6 +147,45 @@ async fn a_round_that_comes_before_a_citizen_is_fetched_sends_nobody_away_in_tic
     let hello = Request::Hello(witness.backstage.hello(Follow::Citizen(3), None));
     session.handle_frame(&encode(&hello), true, &*ticks, |_| Ok(()));
     assert!(matches!(session.poll(&*ticks), Next::Past(Tick(0))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_player_without_a_stream_gets_the_same_answers_about_its_fates() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    for _ in 0..30 {
+        witness.advance(&relayed).await;
+    }
+    let mut twins = Twins::open(&witness, &relayed, &[Request::Inquire(10)]).await;
+    assert!(matches!(twins.compare().await, Reply::Standing(_)));
+    for tick in [2, 29].map(Tick) {
+        twins
+            .send(Request::Search { citizen: 10, from: tick, through: tick, every_tick: true })
+            .await;
+        let Reply::Found(found) = twins.compare().await else { panic!("no answer") };
+        assert_eq!(found[0].receipts.receipts.len(), usize::from((10 + tick.0 - 1) % 3 == 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_skip_whose_citizen_comes_too_late_skips_again_and_is_not_sent_bare() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    for _ in 0..20 {
+        witness.advance(&relayed).await;
+    }
+    let (mut session, feed) =
+        (Session::new(witness.backstage.founding.clone()), relayed.relay.feed());
+    let hello = witness.backstage.hello(Follow::Citizen(3), Some(Tick(1)));
+    let hello = Request::Hello(Hello { skip_from: Tick(0), ..hello });
+    session.handle_frame(&encode(&hello), true, &*feed.ticks(), |_| Ok(()));
+    assert!(matches!(session.poll(&*feed.ticks()), Next::Past(Tick(20))));
+    for _ in 0..8 {
+        witness.advance(&relayed).await;
+    }
+    let past = witness.backstage.stage.lock().past(Tick(20));
+    assert_eq!(session.handle_past(Tick(20), past.as_ref(), &*feed.ticks(), 0), None);
+    assert!(matches!(session.poll(&*feed.ticks()), Next::Past(Tick(28))));
 }
 
 fn votes_for_a_newcomer(stage: &Stage) -> Vec<Action> {
