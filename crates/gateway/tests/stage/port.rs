@@ -11,7 +11,7 @@ use hollowmere_host::watch;
 use hollowmere_network::Topic;
 use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
-    api::{self, Follow, Hello, Reason, Reply, Request, Resume},
+    api::{self, Follow, Hello, Reason, Recalled, Reply, Request, Resume},
     decode, encode,
     packed::Packing,
 };
@@ -37,6 +37,8 @@ pub struct Backstage {
     pub lane: Mutex<Option<Vec<Action>>>,
     /// History answers nobody while a test holds this for writing.
     pub history_gate: tokio::sync::RwLock<()>,
+    /// History reads one tick at a time, and each takes so long.
+    pub read_time: tokio::sync::Mutex<Duration>,
     /// The ticks that history was asked for.
     pub wanted: Mutex<Vec<Tick>>,
     /// What history says that it has read for each answer to a follower.
@@ -77,6 +79,7 @@ impl Backstage {
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
             history_gate: tokio::sync::RwLock::default(),
+            read_time: <_>::default(),
             wanted: Mutex::default(),
             read_bytes: Mutex::default(),
             admissions: Mutex::default(),
@@ -149,6 +152,10 @@ impl Source for Backstage {
         self.wanted.lock().push(tick);
         Box::pin(async move {
             let _open = self.history_gate.read().await;
+            let time = self.read_time.lock().await;
+            if !time.is_zero() {
+                tokio::time::sleep(*time).await;
+            }
             self.stage.lock().past(tick).map(Arc::new)
         })
     }
@@ -206,6 +213,18 @@ impl Raw {
                 Reply::Status(_) => {}
                 reply => return Some(reply),
             }
+        }
+    }
+
+    /// The end of the open recall: its first tick with receipts. A gateway that is slow says how far it has come, and is asked on.
+    pub async fn recall(&mut self, through: Tick) -> Recalled {
+        loop {
+            let Some(Reply::Recalled(recalled)) = self.reply().await else { panic!("no answer") };
+            let tick = recalled.certificate.header.tick;
+            if tick == through || !recalled.receipts.receipts.is_empty() {
+                return recalled;
+            }
+            self.send(Request::Recall { from: tick + 1, through }).await;
         }
     }
 
