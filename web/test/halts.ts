@@ -28,10 +28,14 @@ export async function lastSigned({ page }: Player): Promise<Action> {
   return decode(Action, fromHex(JSON.parse(stored)));
 }
 
-/** Returns once a witness has taken the action, which none does far into a halt. */
-export async function deliver({ witnesses }: DevWorld, { body, signature }: Action): Promise<void> {
+/** Gives the witness's refusal, or "taken". */
+export async function offer({ witnesses }: DevWorld, { body, signature }: Action): Promise<string> {
   const action = { ...body, sequence: Number(body.sequence), verb: toHex(body.verb), signature: toHex(signature) };
   const question = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(action) };
-  const send = async () => (await (await fetch(`${witnesses[0]!.url}/v1/actions`, question)).json()).error ?? "taken";
-  await expect.poll(send).toMatch(/taken|duplicate|number_used/);
+  return (await (await fetch(`${witnesses[0]!.url}/v1/actions`, question)).json()).error ?? "taken";
+}
+
+/** Returns once a witness has taken the action, which none does far into a halt. */
+export async function deliver(dev: DevWorld, action: Action): Promise<void> {
+  await expect.poll(() => offer(dev, action)).toMatch(/taken|duplicate|number_used/);
 }

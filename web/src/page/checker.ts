@@ -20,12 +20,17 @@ export class Checker {
     this.relayed = new Promise((resolve) => (handleRelay = resolve));
     this.#worker.onmessage = ({ data }: MessageEvent<News | Answer | Signed | Hello>) => {
       if (data.type === "hello") return handleRelay(startRelay(data.streams));
-      if (data.type === "signed") return this.#signing.get(data.number)?.(data.signed);
+      if (data.type === "signed") return this.#handleSigned(data);
       if (data.type !== "answer") return handleNews(data);
       this.#waiting.get(data.number)?.(data);
       this.#waiting.delete(data.number);
       this.#signing.delete(data.number);
     };
+  }
+
+  #handleSigned({ number, signed, waits }: Signed): void {
+    this.#signing.get(number)?.(signed);
+    if (waits) void this.call("answerSigned", number);
   }
 
   call<Name extends keyof Calls>(name: Name, ...args: Parameters<Calls[Name]>): ReturnType<Calls[Name]> {

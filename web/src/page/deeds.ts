@@ -26,6 +26,8 @@ export interface Deed {
   name: string;
   citizen: number;
   verb: Verb;
+  /** The key that signs it. */
+  signer: Hex;
   fate?: Fate;
   /** Its fate comes from a lookup, and not from the client that sent it. */
   isLookedUp?: boolean;
@@ -48,6 +50,11 @@ const rejectionNameOf = ({ name }: Deed): string => name.replace(":action:", ":r
 export const isStep = ({ type }: Verb): boolean => type === "move" || type === "gather" || type === "attack";
 
 export const bodyOf = (signed: Hex): ActionBody => decode(Action, fromHex(signed)).body;
+
+function askedIn(signed: Hex): Pick<Deed, "citizen" | "verb" | "signer"> {
+  const { citizen, verb, key } = bodyOf(signed);
+  return { citizen, verb: decode(Verb, verb), signer: key };
+}
 
 export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
   /** Those that the player has yet to dismiss. */
@@ -76,6 +83,12 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
     return this.own.some((deed) => !deed.fate && isSame(deed.verb));
   }
 
+  /** Those that may still apply, with the key that signs each. Steps of other tabs are not stored, and so not known. */
+  pendingInAnyTab(citizen: number): { verb: Verb; signer: Hex }[] {
+    const stored = namesUnder(this.#prefix).flatMap((name) => read<Hex>(name) ?? []);
+    return [...stored.map(askedIn), ...this.#all.filter(({ fate }) => !fate)].filter((it) => it.citizen === citizen);
+  }
+
   /** Takes up the rejections that were not dismissed on an earlier page. */
   recallRejections(): void {
     this.rejected = namesUnder(`hollowmere:${this.game.id}:rejected:`).flatMap((name) => read<Rejection>(name) ?? []);
@@ -99,8 +112,7 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
     for (const name of namesUnder(this.#prefix)) {
       const signed = read<Hex>(name);
       if (!signed || this.#all.some((deed) => deed.name === name)) continue;
-      const { citizen, verb } = bodyOf(signed);
-      void this.#lookUp(this.#add({ name, citizen, verb: decode(Verb, verb) }), signed);
+      void this.#lookUp(this.#add({ name, ...askedIn(signed) }), signed);
     }
   }
 
@@ -108,7 +120,7 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
   async act(verb: Verb): Promise<Fate | undefined> {
     const { game } = this;
     const name = `${this.#prefix}${Date.now()}-${toHex(randomBytes(8))}`;
-    const deed = this.#add({ name, citizen: game.saved.citizen!, verb });
+    const deed = this.#add({ name, citizen: game.saved.citizen!, verb, signer: game.publicKey! });
     if (game.isKeyRevoked) {
       this.#reject(deed, notDoneInWords(verb, REVOKED));
       return void this.#drop(deed);
@@ -155,10 +167,9 @@ export class Deeds extends Emitter<{ fate: Deed; signedAnew: Deed }> {
 
   /** By the tab that sent it. Whatever this tab has learnt of the earlier action says nothing about the verb. */
   #handleSignedAnew(deed: Deed, signed: Hex): void {
-    const { name, citizen, verb } = deed;
     this.#all = this.#all.filter((other) => other !== deed);
     this.emit("signedAnew", deed);
-    void this.#lookUp(this.#add({ name, citizen, verb }), signed);
+    void this.#lookUp(this.#add({ name: deed.name, ...askedIn(signed) }), signed);
   }
 
   async #lookUp(deed: Deed, signed: Hex): Promise<void> {

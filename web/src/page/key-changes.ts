@@ -1,10 +1,10 @@
-// Replacing and lending keys, and when a key may therefore be saved or forgotten.
+// Replacing and lending keys, and which keys may therefore be saved.
 
 import { liveKey, type Hex } from "../client/index.ts";
 import { LIFE_TICKS } from "../client/protocol/actions.ts";
 import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
-import { bestKey, isDeadIn, wasLive, type Kept, type Keyring } from "./keyring.ts";
+import { isDeadIn, wasLive, type Kept, type Keyring } from "./keyring.ts";
 
 export class KeyChanges {
   /** The keys that this tab is making or announcing. */
@@ -14,7 +14,7 @@ export class KeyChanges {
     readonly game: Game,
     readonly keyring: Keyring,
   ) {
-    game.deeds.on("fate", (deed) => this.#forgetUnused(deed).catch((error) => game.complain(error)));
+    game.deeds.on("fate", (deed) => this.#endWait(deed).catch((error) => game.complain(error)));
     game.deeds.on("signedAnew", (deed) => this.#awaitAgain(deed).catch((error) => game.complain(error)));
     game.on("tick", () => this.#dateSuccessors().catch(() => {}));
   }
@@ -97,14 +97,12 @@ export class KeyChanges {
     return live.flatMap((key) => held.filter((kept) => kept.public === key.public));
   }
 
-  /** Whether the player would still have the citizen if this browser forgot all its keys of it. */
-  get mayForget(): boolean {
-    if (this.isReplacingKey) return false;
-    if (this.game.passkeys.isCovered) return true;
-    const [{ me }, keys] = [this.game, this.#held];
-    // Without a record, any of them may be the owner's.
-    const needed = me ? [bestKey(me, [this.game.key!, ...keys]) ?? []].flat() : keys.filter(({ isLent }) => !isLent);
-    return needed.every((key) => this.game.hasCopyOf(key.public));
+  /** The keys that can no longer act, but may open letters. A key file carries them. */
+  get pastKeys(): Kept[] {
+    const { me, tick } = this.game;
+    const isPast = (kept: Kept) =>
+      me ? !liveKey(me, kept.public) && (kept.isDead || isDeadIn(me, tick!.recordTick, kept)) : kept.isDead;
+    return this.#others.filter(isPast);
   }
 
   /** The game goes over to the new key, also after a reload. */
@@ -128,7 +126,7 @@ export class KeyChanges {
       await this.keyring.keep({ ...made, ...purpose, citizen, safeUntil: this.game.safeUntilFor(key, me) });
       if (this.game.isSignedIn && this.game.key!.citizen === citizen)
         await this.game.act(type === "add_key" ? { type, key, owner: false } : { type, key });
-      else await this.keyring.forget({ ...made, citizen });
+      else await this.game.custody.dropUnused({ ...made, citizen });
     } catch (error) {
       this.game.complain(error);
     }
@@ -142,18 +140,11 @@ export class KeyChanges {
     this.game.changed();
   }
 
-  /** A new key whose announcement is proved to have come to nothing, or a lent one that was revoked. */
-  async #forgetUnused({ citizen, verb, fate, isLookedUp }: Deed): Promise<void> {
-    // The key in an approval is whatever a stranger wrote into its request.
-    const kept = "key" in verb && !("ward" in verb) && this.keyring.of(citizen).find((it) => it.public === verb.key);
-    if (!kept || kept.public === this.game.publicKey) return;
-    const isDone = fate!.outcome?.type === "keys_changed";
-    if (!isLookedUp) {
-      if (verb.type === "revoke_key" ? isDone && kept.isLent : !isDone) await this.keyring.forget(kept);
-    } else if (verb.type === "replace_key" && !isDone) {
-      // The wait is over, but the secret stays: the tab that sent the action may yet sign it anew.
-      await this.keyring.amend({ ...kept, awaitedUntil: 0 });
-    }
+  /** The secret stays, since the tab that sent the action may yet sign it anew. */
+  async #endWait({ citizen, verb, fate, isLookedUp }: Deed): Promise<void> {
+    if (verb.type !== "replace_key" || !isLookedUp || fate!.outcome?.type === "keys_changed") return;
+    const kept = this.keyring.of(citizen).find((it) => it.public === verb.key);
+    if (kept && kept.public !== this.game.publicKey) await this.keyring.amend({ ...kept, awaitedUntil: 0 });
     this.game.changed();
   }
 }

@@ -22,9 +22,13 @@ export interface Kept {
   isLent?: boolean;
   /** Made for guardians to approve. It counts as lent until it is an owner's. */
   isRequested?: boolean;
+  /** A request was seen to have an approval. */
+  wasApproved?: boolean;
+  /** A request's claim was begun, so the key may have been an owner's. */
+  wasClaimed?: boolean;
   /** Made to replace another key, by an action that may apply up to this tick. 0 once a record has ended that wait. */
   awaitedUntil?: number;
-  /** A record has shown that it cannot act. It is kept all the same, but the page does not offer to play with it. */
+  /** A record has shown that it cannot act. It still opens the letters of its time, but the page does not offer to play with it. */
   isDead?: boolean;
 }
 
@@ -87,12 +91,23 @@ export class Keyring {
     );
   }
 
-  forget({ citizen, secret }: Kept): Promise<void> {
-    return this.#remove((kept) => kept.citizen === citizen && kept.secret === secret);
-  }
-
-  forgetCitizen(citizen: number): Promise<void> {
-    return this.#remove((kept) => kept.citizen === citizen);
+  /**
+   * For `Custody` alone. Removes the chosen keys, with the ids that their joins drew in vain, if each `mayGo` when this
+   * tab has its turn. Returns whether it did.
+   */
+  async remove(isChosen: (kept: Kept) => boolean, mayGo = (_: Kept) => true): Promise<boolean> {
+    let isRemoved = false;
+    await this.#change((store, durable) => {
+      const all = [...durable, ...this.all()];
+      const chosen = all.filter(isChosen);
+      if (!(isRemoved = chosen.every((kept) => mayGo(kept)))) return;
+      const isLostDraw = (kept: Kept) => kept.isDrawn && chosen.some(({ secret }) => secret === kept.secret);
+      for (const kept of [...chosen, ...all.filter(isLostDraw)]) {
+        store.delete(this.#nameOf(kept));
+        localStorage.removeItem(this.#nameOf(kept));
+      }
+    });
+    return isRemoved;
   }
 
   async #put(kept: Kept, isDue: (durable: Kept[]) => boolean): Promise<void> {
@@ -105,18 +120,6 @@ export class Keyring {
     } catch (error) {
       throw new Error(`This browser cannot store a key (${(error as Error | null)?.name}). Its storage may be full.`);
     }
-  }
-
-  /** With the ids that those keys' joins drew in vain. */
-  #remove(isChosen: (kept: Kept) => boolean): Promise<void> {
-    return this.#change((store, durable) => {
-      const all = [...durable, ...this.all()];
-      const secrets = all.filter(isChosen).map(({ secret }) => secret);
-      for (const kept of all.filter((it) => isChosen(it) || (it.isDrawn && secrets.includes(it.secret)))) {
-        store.delete(this.#nameOf(kept));
-        localStorage.removeItem(this.#nameOf(kept));
-      }
-    });
   }
 
   #store(kept: Kept): void {

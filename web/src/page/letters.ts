@@ -3,13 +3,14 @@
 // The world keeps only the newest, each for the keys that its recipient had then, and their writer cannot open them. So
 // the page keeps a copy of each, beside the keys and no better guarded, and deletes the copies with the keys.
 
-import { randomBytes } from "@noble/hashes/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { toHex } from "../client/borsh.ts";
 import { refusalOf, type Hex, type Letter } from "../client/index.ts";
+import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
 import { read } from "./storage.ts";
 
-/** More than a mailbox holds, which comes on top. */
+/** For correspondents, and as many again for strangers, who thus push no correspondence out. The mailbox comes on top. */
 const COPIES_KEPT = 300;
 
 export interface Copy {
@@ -19,17 +20,22 @@ export interface Copy {
   tick: number;
   /** Null if no key of this browser opens it. */
   text: string | null;
-  state: "sent" | "unread" | "read";
+  /** A letter is `sending` from before it is signed until a tab learns its fate. */
+  state: "sending" | "sent" | "undelivered" | "unread" | "read";
 }
 
+export const isOwn = ({ state }: Copy): boolean => state !== "unread" && state !== "read";
+
+const idOfSent = ({ sealed }: { sealed: Uint8Array }) => toHex(sha256(sealed));
+
 /** Takes copies oldest first. The longest correspondence loses its oldest, until the rest fit. */
-function fairShare(copies: Copy[]): Set<Copy> {
+function fairShare(copies: Copy[], room: number): Copy[] {
   const byPeer = new Map(copies.map(({ peer }) => [peer, [] as Copy[]]));
   for (const copy of copies) byPeer.get(copy.peer)!.push(copy);
   const threads = [...byPeer.values()];
-  for (let count = copies.length; count > COPIES_KEPT; count--)
+  for (let count = copies.length; count > room; count--)
     threads.reduce((longest, thread) => (thread.length > longest.length ? thread : longest)).shift();
-  return new Set(threads.flat());
+  return threads.flat();
 }
 
 export class Letters {
@@ -41,11 +47,14 @@ export class Letters {
 
   constructor(readonly game: Game) {
     addEventListener("storage", ({ key }) => key?.includes(":letters:") && (this.#loaded = undefined));
+    game.deeds.on("fate", (deed) => this.#handleFate(deed));
   }
 
-  /** Oldest first, and without those of muted citizens. */
+  /** Oldest first, and without those that muted citizens wrote. */
   get all(): Copy[] {
-    return this.#copiesOf(this.game.saved.citizen!).filter(({ peer }) => !this.game.hearing.isMuted(peer));
+    return this.#copiesOf(this.game.saved.citizen!).filter(
+      (copy) => isOwn(copy) || !this.game.hearing.isMuted(copy.peer),
+    );
   }
 
   /** Takes all that the mailbox holds. */
@@ -56,14 +65,22 @@ export class Letters {
       .filter(({ id, text }) => !copies.has(id) || (text !== null && copies.get(id)!.text === null));
     if (news.length === 0) return;
     for (const { id, from, tick, text } of news) copies.set(id, { id, peer: from, tick, text, state: "unread" });
-    // A stranger's letter goes with the mailbox's, so that strangers cannot push a correspondence out.
     const inMailbox = new Set(letters.map(({ id }) => id));
-    const known = new Set([
-      ...friends,
-      ...[...copies.values()].filter(({ state }) => state === "sent").map(({ peer }) => peer),
-    ]);
     const all = [...copies.values()].sort((one, other) => one.tick - other.tick);
-    const kept = fairShare(all.filter(({ peer }) => known.has(peer)));
+    const known = new Set([...friends, ...all.filter(isOwn).map(({ peer }) => peer)]);
+    const [ofKnown, ofStrangers] = [
+      all.filter(({ peer }) => known.has(peer)),
+      all.filter(({ peer }) => !known.has(peer)),
+    ];
+    const seen = fairShare(
+      ofStrangers.filter(({ state }) => state === "read"),
+      COPIES_KEPT,
+    );
+    const unseen = fairShare(
+      ofStrangers.filter(({ state }) => state === "unread"),
+      COPIES_KEPT - seen.length,
+    );
+    const kept = new Set([...fairShare(ofKnown, COPIES_KEPT), ...seen, ...unseen]);
     this.#save(
       citizen,
       all.filter((copy) => kept.has(copy) || inMailbox.has(copy.id)),
@@ -91,26 +108,45 @@ export class Letters {
     game.changed();
     try {
       const verb = await game.checker.call("letter", citizen, peer, text, game.now);
-      const fate = game.saved.citizen === citizen ? await game.deeds.act(verb) : undefined;
-      if (fate?.type !== "applied") return;
-      const refusal = refusalOf(verb, fate.outcome);
+      if (game.saved.citizen !== citizen) return;
+      const id = idOfSent(verb);
+      this.#save(citizen, [...this.#copiesOf(citizen), { id, peer, tick: game.now, text, state: "sending" }]);
+      const fate = await game.deeds.act(verb);
+      const refusal = refusalOf(verb, fate?.outcome);
+      if (fate?.type === "applied" && !refusal) {
+        if (this.drafts.get(peer) === draft) this.drafts.delete(peer);
+      } else if (
+        !game.deeds.pendingInAnyTab(citizen).some((it) => it.verb.type === "letter" && idOfSent(it.verb) === id)
+      ) {
+        // The draft has the text.
+        this.#save(
+          citizen,
+          this.#copiesOf(citizen).filter((copy) => copy.id !== id),
+        );
+      }
       if (refusal) throw new Error(refusal);
-      const copy: Copy = { id: toHex(randomBytes(16)), peer, tick: fate.tick, text, state: "sent" };
-      this.#save(citizen, [...this.#copiesOf(citizen), copy]);
-      if (this.drafts.get(peer) === draft) this.drafts.delete(peer);
     } finally {
       this.sending.delete(peer);
       game.changed();
     }
   }
 
-  forget(citizen: number): void {
-    localStorage.removeItem(this.#nameOf(citizen));
+  #handleFate({ citizen, verb, fate }: Deed): void {
+    if (verb.type !== "letter") return;
+    const [id, copies] = [idOfSent(verb), this.#copiesOf(citizen)];
+    const state = fate!.type === "applied" && !refusalOf(verb, fate!.outcome) ? "sent" : "undelivered";
+    // A slow tab may learn of an earlier try's rejection last.
+    const isOpen = (copy: Copy) => copy.id === id && copy.state !== "sent";
+    if (copies.some(isOpen))
+      this.#save(
+        citizen,
+        copies.map((copy) => (isOpen(copy) ? { ...copy, tick: fate!.tick, state } : copy)),
+      );
   }
 
   #copiesOf(citizen: number): Copy[] {
     if (this.#loaded?.citizen !== citizen)
-      this.#loaded = { citizen, copies: read<Copy[]>(this.#nameOf(citizen)) ?? [] };
+      this.#loaded = { citizen, copies: read<Copy[]>(this.game.noteName("letters", citizen)) ?? [] };
     return this.#loaded.copies;
   }
 
@@ -118,10 +154,6 @@ export class Letters {
     // A lookup that ends after a log-out must not bring forgotten letters back.
     if (this.game.phase === "leaving") return;
     this.#loaded = { citizen, copies };
-    this.game.store(this.#nameOf(citizen), copies);
-  }
-
-  #nameOf(citizen: number): string {
-    return `hollowmere:${this.game.id}:letters:${citizen}`;
+    this.game.store(this.game.noteName("letters", citizen), copies);
   }
 }

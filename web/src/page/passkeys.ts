@@ -8,6 +8,7 @@ import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import * as b from "../client/borsh.ts";
 import { liveKey, safeUntilOf, type Hex } from "../client/index.ts";
 import type { Game } from "./game.ts";
+import { USELESS_PASSKEY } from "./words.ts";
 
 const LIVE_KEYS_MAX = 8;
 const WORLD_BYTES = 16;
@@ -22,6 +23,12 @@ const UserHandle = b.struct({ world: b.hex(WORLD_BYTES), citizen: b.u32, safeUnt
 const LACKS_PRF =
   "That passkey cannot hold a key: this browser or passkey manager lacks the PRF extension. Nothing was added. " +
   "Try another passkey manager, or save a key file.";
+const UNSTEADY =
+  "That passkey gave another secret when it was read back, so it could not restore your citizen. Nothing was added. " +
+  "Try another browser or passkey manager, or save a key file.";
+const NOT_ADDED = `The passkey was not added. ${USELESS_PASSKEY}.`;
+/** In this tab's own storage, from the first prompt until the key is asked for, with which `Deeds` takes over. */
+const MAKING = "hollowmere:making-passkey";
 const NONE_CHOSEN =
   "No passkey was used. A passkey works only at the address where it was made. " +
   "Go there, or sign in here with a code or a key file.";
@@ -48,10 +55,10 @@ function secretOf(passkey: PublicKeyCredential): Hex | undefined {
   return first && b.toHex(new Uint8Array(first));
 }
 
-/** Asks the passkey manager to drop a passkey that restores nothing. Not all browsers can. */
-async function discard({ id }: PublicKeyCredential): Promise<void> {
+/** Asks the passkey manager to drop a passkey that restores nothing. Not all browsers can, and some never answer. */
+function discard({ id }: PublicKeyCredential): void {
   const signals = PublicKeyCredential as { signalUnknownCredential?(which: object): Promise<void> };
-  await signals.signalUnknownCredential?.({ rpId: location.hostname, credentialId: id }).catch(() => {});
+  signals.signalUnknownCredential?.({ rpId: location.hostname, credentialId: id }).catch(() => {});
 }
 
 function holderOf(passkey: PublicKeyCredential): b.Of<typeof UserHandle> | undefined {
@@ -75,17 +82,34 @@ export class Passkeys {
     return Boolean(this.game.saved.passkeys?.includes(key));
   }
 
-  /** Whether the newest record shows a passkey's key as an owner. */
+  /** Whether the newest record shows as an owner the key of a passkey that was read back. */
   get isCovered(): boolean {
-    const { me, saved } = this.game;
-    return Boolean(me && saved.passkeys?.some((key) => liveKey(me, key)?.owner));
+    return this.#hasOwnerAmong(this.game.saved.checkedPasskeys);
+  }
+
+  /** Whether the only passkeys are ones that the page of 0.2.0 made, which read none back. */
+  get isUnchecked(): boolean {
+    return !this.isCovered && this.#hasOwnerAmong(this.game.saved.passkeys);
+  }
+
+  #hasOwnerAmong(keys: Hex[] = []): boolean {
+    const { me } = this.game;
+    return Boolean(me && keys.some((key) => liveKey(me, key)?.owner));
+  }
+
+  /** Says so if a reload came between the making of a passkey and the action that adds it. */
+  reportCutShort(): void {
+    if (sessionStorage.getItem(MAKING) === this.game.id) this.game.complain(NOT_ADDED);
+    sessionStorage.removeItem(MAKING);
   }
 
   /** Makes a passkey, and has the key in use add the passkey's as an owner. That secret is not stored here. */
   async add(): Promise<void> {
     this.isAdding = true;
+    this.game.trouble = null;
     this.game.changed();
     await this.#add().catch((error) => this.game.complain(error));
+    sessionStorage.removeItem(MAKING);
     this.isAdding = false;
     this.game.changed();
   }
@@ -98,29 +122,68 @@ export class Passkeys {
     const safeUntil = safeUntilOf(me, game.record.world.citizen_slots);
     const passkey = await this.#create(citizen, `${me.name} (citizen ${citizen})`, safeUntil);
     if (!passkey) throw new Error("No passkey was made.");
-    // Some authenticators give the secret only when the passkey is used.
-    const used =
-      secretOf(passkey) || !passkey.getClientExtensionResults().prf?.enabled ? passkey : await this.#ask(passkey);
-    const secret = used && secretOf(used);
-    if (!secret || game.saved.citizen !== citizen) {
-      await discard(passkey);
-      throw new Error(used && !secret ? LACKS_PRF : "The passkey was not added.");
+    sessionStorage.setItem(MAKING, game.id);
+    let key: Hex;
+    try {
+      key = await this.#keyOf(await this.#readBack(passkey));
+      if (game.saved.citizen !== citizen) throw new Error(NOT_ADDED);
+    } catch (error) {
+      discard(passkey);
+      throw error;
     }
-    const { public: key } = await game.checker.call("newKey", secret);
-    game.notePasskey(key);
+    this.#note(key);
+    sessionStorage.removeItem(MAKING);
     const fate = await game.deeds.act({ type: "add_key", key, owner: true });
     if (fate?.outcome?.type === "keys_changed") {
-      const data = new Uint8Array((passkey.response as AuthenticatorAttestationResponse).getAuthenticatorData());
-      this.isDeviceBound = !(data[FLAGS_AT]! & BACKUP_ELIGIBLE);
+      // Not every manager has this call.
+      const data = (passkey.response as Partial<AuthenticatorAttestationResponse>).getAuthenticatorData?.();
+      this.isDeviceBound = Boolean(data && !(new Uint8Array(data)[FLAGS_AT]! & BACKUP_ELIGIBLE));
       game.notify("Your passkey can now bring your citizen back");
     } else if (fate) {
-      await discard(passkey);
-      throw new Error("The passkey was not added, and restores nothing. Add another.");
+      discard(passkey);
+      // A rejection says this by itself.
+      if (fate.type === "applied") throw new Error(NOT_ADDED);
     }
+  }
+
+  /** The secret, once the passkey has given the same twice. Some authenticators give none while it is being made. */
+  async #readBack(passkey: PublicKeyCredential): Promise<Hex> {
+    if (!secretOf(passkey) && !passkey.getClientExtensionResults().prf?.enabled) throw new Error(LACKS_PRF);
+    const use = async () => {
+      const used = await this.#ask(passkey);
+      if (!used) throw new Error(NOT_ADDED);
+      return secretOf(used) ?? Promise.reject(new Error(LACKS_PRF));
+    };
+    const secret = secretOf(passkey) ?? (await use());
+    if (secret !== (await use())) throw new Error(UNSTEADY);
+    return secret;
+  }
+
+  async #keyOf(secret: Hex): Promise<Hex> {
+    return (await this.game.checker.call("newKey", secret)).public;
+  }
+
+  /** For a key that its passkey has given back. */
+  #note(key: Hex): void {
+    for (const list of ["passkeys", "checkedPasskeys"] as const) this.game.extend(list, [key]);
+  }
+
+  /** Reads back the passkey that the player chooses. */
+  async check(): Promise<void> {
+    const key = await this.#keyOf((await this.#choose()).secret);
+    if (!this.#hasOwnerAmong([key]))
+      throw new Error("That passkey does not restore this citizen. Add another, or save a key file.");
+    this.#note(key);
   }
 
   /** Signs in with the key of the passkey that the player chooses. */
   async restore(): Promise<void> {
+    const { citizen, secret, safeUntil } = await this.#choose();
+    this.#note(await this.#keyOf(secret));
+    await this.game.adopt(citizen, [{ secret, safeUntil }]);
+  }
+
+  async #choose(): Promise<b.Of<typeof UserHandle> & { secret: Hex }> {
     const { game } = this;
     const passkey = await this.#ask();
     if (!passkey) throw new Error(NONE_CHOSEN);
@@ -130,8 +193,7 @@ export class Passkeys {
       throw new Error(
         "This browser cannot read the key in that passkey: it lacks the PRF extension. Try another browser.",
       );
-    game.notePasskey((await game.checker.call("newKey", secret)).public);
-    await game.adopt(holder.citizen, [{ secret, safeUntil: holder.safeUntil }]);
+    return { ...holder, secret };
   }
 
   /** The input is frozen: with another, every passkey would give another key. */

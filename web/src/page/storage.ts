@@ -32,6 +32,10 @@ export interface Saved {
   backedUp?: Hex;
   /** The public keys of the passkeys that were made or used here. */
   passkeys?: Hex[];
+  /** Those of them that gave their secret back. */
+  checkedPasskeys?: Hex[];
+  /** The newest tick in which this browser has seen a change of keys apply. */
+  keysChangedAt?: number;
   /** The tips that the player has followed or put away. */
   lessons: string[];
   /** Citizens whose speech is hidden. */
@@ -39,6 +43,9 @@ export interface Saved {
   /** Citizens whose lines are never folded. */
   unfolded?: number[];
 }
+
+/** What this browser keeps of each citizen that it has played, and forgets with that citizen's keys. */
+export const NOTES = ["letters", "guardians", "approved", "owners", "hidden"] as const;
 
 /** Of the changes alone, since different certificates can prove the same change. */
 export function digestOf(handovers: Hex[]): ChainDigest {

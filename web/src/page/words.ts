@@ -200,7 +200,13 @@ export function resultInWords(verb: Verb | null | undefined, outcome: Outcome): 
 }
 
 export const REVOKED = "its key was revoked";
-export const notDoneInWords = (verb: Verb, why: string): string => `“${verbInWords(verb)}” was not done: ${why}`;
+export const USELESS_PASSKEY = "It restores nothing, so delete it if your passkey manager lists it, and add another";
+
+/** For the page's own actions, of which only a passkey's adds an owner. */
+export function notDoneInWords(verb: Verb, why: string): string {
+  if (verb.type === "add_key" && verb.owner) return `Your passkey was not added: ${why}. ${USELESS_PASSKEY}`;
+  return `“${verb.type === "say" ? `Say: ${verb.text}` : verbInWords(verb)}” was not done: ${why}`;
+}
 
 export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
   if (type === "displaced") return "another tab was quicker";

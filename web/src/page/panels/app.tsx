@@ -1,7 +1,7 @@
 import type { FunctionComponent } from "preact";
 import { useEffect, useReducer, useState } from "preact/hooks";
 import { quorumOf } from "../../client/protocol/seats.ts";
-import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
+import { isValidText, NAME_BYTES_MAX, readRequest } from "../../client/index.ts";
 import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { useLinks } from "../links.ts";
@@ -18,7 +18,7 @@ import { Guardians } from "./guardians.tsx";
 import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
 import { Keys, SignIn } from "./keys.tsx";
 import { Correspondence, unreadCount } from "./letters.tsx";
-import { Market } from "./market.tsx";
+import { Market, OrderCount } from "./market.tsx";
 import { Minimap } from "./minimap.tsx";
 import { Handle } from "./names.tsx";
 import { Icon, type Props } from "./parts.tsx";
@@ -103,6 +103,7 @@ export function App({ game }: Props) {
           >
             <header>
               <h2>{panel.label}</h2>
+              {game.panel === "market" && <OrderCount game={game} />}
               <button class="close" aria-label="Close" onClick={() => game.show(null)}>
                 ×
               </button>
@@ -157,7 +158,8 @@ function Dock({ game }: Props) {
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
   const [hasAsked, setBack] = useState(game.formerCitizens.length + game.guardianship.requests.length > 0);
-  const isBack = hasAsked || Boolean(game.offeredCode);
+  const isAskedToApprove = readRequest(location.hash) !== null;
+  const isBack = hasAsked || isAskedToApprove || Boolean(game.offeredCode);
   const [witnesses, quorum] = [game.cardsAt(), quorumOf(game.cardsAt())];
   const isValid = isValidText(plainText(name), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";
@@ -173,6 +175,11 @@ function Welcome({ game }: Props) {
         {witnesses.length} witnesses each work out every moment of it. A moment counts once {quorum} of them have signed
         it, and your browser checks that.
       </p>
+      {isAskedToApprove && (
+        <p>
+          <b>This link asks a guardian to approve a friend's new key.</b> Sign in below, or open it where you play.
+        </p>
+      )}
       {game.invitation.host && (
         <p>
           You are invited to start beside <Handle handle={game.invitation.host.handle} />

@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { decode } from "../../client/borsh.ts";
-import { accountFor, GOODS, lapseTicks, LAST_ID, Verb } from "../../client/index.ts";
+import { accountFor, GOODS, lapseTicks, LAST_ID, toHandle, Verb } from "../../client/index.ts";
 import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
 import { bodyOf } from "../deeds.ts";
 import type { Game } from "../game.ts";
@@ -12,13 +12,14 @@ import { deedInWords, fateInWords, figure, resultInWords, short, thingInWords, v
 import { wholeNumberIn } from "./fields.tsx";
 import { Handle } from "./names.tsx";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
+import { idOf } from "./recovery.tsx";
 import { Seals } from "./witnesses.tsx";
 import "../style/explorer.css";
 
 const HINTS: Record<Link["kind"], string> = {
   tick: "Its number",
   action: "Its id, or the signed action",
-  citizen: "An id, or a name in sight",
+  citizen: "An id, a @handle, or a name in sight",
   entity: "Its id",
 };
 const NAMESAKES_SHOWN = 50;
@@ -63,6 +64,16 @@ function subjectOf(
   return named.length ? { namesakes: named.map(({ id }) => id) } : { trouble: "Nobody in sight has that name." };
 }
 
+/** A handle goes before names, since anybody can take the name "@ada". */
+async function searchFor(game: Game, kind: Link["kind"], text: string): Promise<ReturnType<typeof subjectOf>> {
+  if (kind === "tick" || kind === "action" || !text.startsWith("@") || !toHandle(text))
+    return subjectOf(game, kind, text);
+  return idOf(game, text).then(
+    (id) => ({ subject: `${id}` }),
+    (error: Error) => ({ trouble: error.message }),
+  );
+}
+
 const Namesakes = ({ ids, choose }: { ids: number[]; choose(id: number): void }) => (
   <div class="entries" role="group" aria-label="Citizens of that name">
     <p class="quiet">
@@ -82,10 +93,10 @@ export function Explorer({ game }: Props) {
     text: "",
   });
   const [round, setRound] = useState(0);
-  const find = (event: Event) => {
+  const find = async (event: Event) => {
     event.preventDefault();
-    const found = draft.text.trim() || !link ? subjectOf(game, draft.kind, draft.text.trim()) : null;
-    setDraft({ kind: draft.kind, text: draft.text, ...found });
+    const found = draft.text.trim() || !link ? await searchFor(game, draft.kind, draft.text.trim()) : null;
+    setDraft(({ kind, text }) => ({ kind, text, ...found }));
     if (found && "subject" in found) go(`${draft.kind}/${found.subject}`);
     setRound(round + 1);
   };

@@ -6,7 +6,7 @@ import type { Game } from "../game.ts";
 import { invitationLink } from "../invitation.ts";
 import { duration } from "../words.ts";
 import { Mailbox, unreadCount } from "./letters.tsx";
-import { MuteLists } from "./mute-lists.tsx";
+import { MutedHere, MuteLists } from "./mute-lists.tsx";
 import { Handle } from "./names.tsx";
 import { ActButton, OnceButton, ProvedAt, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Copy, QrCode } from "./share.tsx";
@@ -28,6 +28,7 @@ export function Friends({ game }: Props) {
       <>
         <Claim game={game} />
         <Find game={game} />
+        {game.saved.muted.length > 0 && <MutedHere game={game} ids={game.saved.muted} />}
       </>
     );
   }

@@ -1,11 +1,13 @@
 // An owner's guardians, and the warning of a recovery.
 
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { canGuard, delaysOf, fingerprint, GUARDIANS_MAX, liveKey, NO_GUARDIANS } from "../../client/index.ts";
 import type { Guardians as Named, Recovery } from "../../client/index.ts";
 import type { Game } from "../game.ts";
+import { CitizenName, Names } from "./names.tsx";
 import { ActButton, OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
-import { Approve, CitizenField, CitizenName, idOf, ticksInWords, useRequestLink } from "./recovery.tsx";
+import { Approve, CitizenField, idOf, ticksInWords, useRequestLink } from "./recovery.tsx";
 
 /** The number of the engine's upgrade that brings guardians. */
 const UPGRADE = 3;
@@ -18,19 +20,6 @@ function leftUntil(game: Game, due: number): string | null {
   return open === null ? null : due <= open ? "at any moment" : `in about ${ticksInWords(game, due - open)}`;
 }
 
-function Names({ game, citizens }: Props & { citizens: number[] }) {
-  return (
-    <>
-      {citizens.map((id, place) => (
-        <span key={id}>
-          {place > 0 && ", "}
-          <CitizenName game={game} id={id} />
-        </span>
-      ))}
-    </>
-  );
-}
-
 function Terms({ game, named }: Props & { named: Named }) {
   if (!named.needed) return <>no guardians</>;
   return (
@@ -41,14 +30,18 @@ function Terms({ game, named }: Props & { named: Named }) {
   );
 }
 
-/** To name the guardians who are in force calls a change off. */
-function Cancel({ game }: Props) {
-  if (!isOwner(game)) return <p>This key is no owner's, so cancel it where you have one.</p>;
-  const { guardians, change } = game.guardianship.guard!;
+function OwnerOnly({ game, children }: Props & { children: ComponentChildren }) {
+  return isOwner(game) ? <>{children}</> : <p>This key is no owner's, so stop it where you have one.</p>;
+}
+
+function CallOff({ game }: Props) {
+  const { guardianship } = game;
   return (
-    <ActButton game={game} verb={change ? { type: "name_guardians", ...guardians } : { type: "cancel_recovery" }}>
-      {change ? "Call the change off" : "Cancel it"}
-    </ActButton>
+    <OwnerOnly game={game}>
+      <OnceButton isPending={() => guardianship.isCallingOff} act={() => guardianship.callChangeOff()}>
+        Call the change off
+      </OnceButton>
+    </OwnerOnly>
   );
 }
 
@@ -63,10 +56,35 @@ function Approvals({ game, recovery: { key, guardians, due } }: Props & { recove
   );
 }
 
-/** That of a recovery cannot be put away, since a thief would count on that. */
 export function GuardAlerts({ game }: Props) {
   useRequestLink(game);
-  const { guard, strangeChange: change } = game.guardianship;
+  return (
+    <>
+      {game.owners.strange.map((key) => (
+        <div class="alert guard" key={key}>
+          <b>Your citizen has a new owner's key, and not from this browser.</b>
+          <p>
+            The key <code>{fingerprint(key)}</code> was added by your guardians or by another of your keys. If that was
+            not you, revoke it at once.
+          </p>
+          <OwnerOnly game={game}>
+            <ActButton game={game} verb={{ type: "revoke_key", key }}>
+              Revoke that key
+            </ActButton>
+          </OwnerOnly>
+          <button class="button" onClick={() => game.owners.accept(key)}>
+            That key is mine
+          </button>
+        </div>
+      ))}
+      <WaitingAlert game={game} />
+    </>
+  );
+}
+
+/** That of a recovery cannot be put away, since a thief would count on that. */
+function WaitingAlert({ game }: Props) {
+  const { guard, isUnsure, strangeChange: change } = game.guardianship;
   if (guard?.recoveries.length) {
     return (
       <div class="alert guard">
@@ -74,18 +92,32 @@ export function GuardAlerts({ game }: Props) {
         {guard.recoveries.map((recovery) => (
           <Approvals game={game} recovery={recovery} key={recovery.key} />
         ))}
-        <Cancel game={game} />
+        <OwnerOnly game={game}>
+          <ActButton game={game} verb={{ type: "cancel_recovery" }}>
+            Cancel it
+          </ActButton>
+        </OwnerOnly>
       </div>
     );
   }
   if (!change) return null;
   return (
     <div class="alert guard">
-      <b>Your guardians are being changed, and not from this browser.</b>
-      <p>
-        You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due) ?? "later"}.
-      </p>
-      <Cancel game={game} />
+      <b>
+        {isUnsure
+          ? "No witness could prove whether your guardians are being changed."
+          : "Your guardians are being changed, and not from this browser."}
+      </b>
+      {isUnsure ? (
+        <p>
+          The last choice was <Terms game={game} named={change.to} />. That may be in force already. Still asking.
+        </p>
+      ) : (
+        <p>
+          You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due)}.
+        </p>
+      )}
+      <CallOff game={game} />
       <button class="button" onClick={() => game.guardianship.noteWanted(change.to)}>
         That was me
       </button>
@@ -94,7 +126,8 @@ export function GuardAlerts({ game }: Props) {
 }
 
 export function GuardiansSection({ game }: Props) {
-  const count = game.guardianship.guard?.guardians.citizens.length;
+  const { guard, isUnsure } = game.guardianship;
+  const count = isUnsure ? undefined : guard?.guardians.citizens.length;
   return (
     <>
       <h3>If you lose every key</h3>
@@ -117,18 +150,23 @@ export function Guardians({ game }: Props) {
   if (found.value < UPGRADE) return <p>This world gets guardians once all its witnesses run a newer build.</p>;
   if (!hasCome) setCome(true);
   if (game.guardianship.offered) return <Approve game={game} key={game.guardianship.offered} />;
-  const { guardians, change } = game.guardianship.guard!;
+  const { guard, isUnsure } = game.guardianship;
+  const { guardians, change } = guard!;
   return (
     <>
-      <p>
-        You have <Terms game={game} named={guardians} />.
-      </p>
-      {change && (
+      {isUnsure ? (
+        <Waiting trouble={game.guardianship.trouble} />
+      ) : (
+        <p>
+          You have <Terms game={game} named={guardians} />.
+        </p>
+      )}
+      {change && !isUnsure && (
         <div class="trial">
           <p>
-            You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due) ?? "later"}.
+            You will have <Terms game={game} named={change.to} />. That begins {leftUntil(game, change.due)}.
           </p>
-          <Cancel game={game} />
+          <CallOff game={game} />
         </div>
       )}
       <p class="quiet">
@@ -213,7 +251,7 @@ function Choose({ game, now }: Props & { now: Named }) {
       <OnceButton
         disabled={JSON.stringify(wanted) === JSON.stringify(now)}
         isPending={() => game.deeds.isPending(verb)}
-        act={() => (game.guardianship.noteWanted(wanted), game.act(verb))}
+        act={() => game.act(verb)}
       >
         {citizens.length || !now.needed ? "Name these guardians" : "Have no guardians"}
       </OnceButton>

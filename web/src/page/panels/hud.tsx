@@ -132,20 +132,21 @@ export function Guide({ game }: Props) {
   );
 }
 
-/** One at a time, between the first quests. The key's is back on each visit, until a copy is saved. */
+/** One at a time, between the first quests. The key's is back on each visit and for each new key, until a copy is saved. */
 export function Tip({ game }: Props) {
-  const [isKeyPutOff, putKeyOff] = useState(false);
+  const [keyPutOff, putKeyOff] = useState<string>();
+  const isKeyPutOff = keyPutOff === game.publicKey;
   const { quest } = game.me!.career;
   const isNew = (lesson: string) => !game.saved.lessons.includes(lesson);
   const mayAddPasskey = !passkeyObstacle() && liveKey(game.me!, game.publicKey!)?.owner;
   const tip = [
     {
-      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff && game.keys.keyToSave,
+      isDue: !game.custody.isBackedUp && !isKeyPutOff && game.keys.keyToSave && (quest >= 3 || game.keys.pastKeys[0]),
       text: "Only this browser has your key. Save a copy, or you could lose your citizen.",
       ...(mayAddPasskey
         ? { label: "Keep it safe", follow: () => game.show("keys") }
         : { label: "Save my key", follow: () => backUp(game) }),
-      putOff: () => putKeyOff(true),
+      putOff: () => putKeyOff(game.publicKey),
     },
     {
       isDue: quest >= 6 && isNew("proofs"),

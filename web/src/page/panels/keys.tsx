@@ -5,6 +5,7 @@
 
 import { useRef, useState } from "preact/hooks";
 import type { Hex } from "../../client/index.ts";
+import type { Need } from "../custody.ts";
 import type { Game } from "../game.ts";
 import { short } from "../words.ts";
 import { GuardiansSection } from "./guardians.tsx";
@@ -16,6 +17,15 @@ import { Copy, QrCode } from "./share.tsx";
 const SECRET = /^[0-9a-f]{64}$/;
 const CODE = /^(\d{1,8})-([0-9a-f]{64})(?:-(\d{1,16}))?$/;
 
+const PASSKEY_ENDS =
+  "You signed in with a passkey, and replacing its key ends that passkey. " +
+  "Only this browser will have the new key, until you save it or add a new passkey. Replace it?";
+const NEEDS: Record<Need, string> = {
+  own: "Save the key first.",
+  claim: "Finish your request to your guardians first, or give it up.",
+  open: "Save a key file first: some of your letters may open with no key but this browser's.",
+};
+
 interface Pair {
   secret: Hex;
   public: Hex;
@@ -25,22 +35,24 @@ const codeOf = (game: Game, key: Pair) =>
   [game.saved.citizen, key.secret, game.safeUntilFor(key.public)].filter((part) => part !== undefined).join("-");
 
 /** In the form that the command line takes with `--as`. */
-function saveKeyFile(game: Game, { secret, public: key }: Pair, suffix = ""): void {
+function saveKeyFile(game: Game, { secret, public: key }: Pair, past: Pair[] = []): void {
   const { citizen } = game.saved;
-  download(`citizen-${citizen}${suffix}.json`, {
+  download(`citizen-${citizen}${key === game.publicKey ? "" : `-${key.slice(0, 8)}`}.json`, {
     citizen,
     secret,
     safe_until: game.safeUntilFor(key),
+    past_keys: past.length > 0 ? past.map((it) => it.secret) : undefined,
     gateways: game.gateways,
     founding: game.record,
   });
 }
 
-export function backUp(game: Game): void {
-  const key = game.keys.keyToSave;
+/** With the earlier keys, which no second key's file has. */
+export function backUp(game: Game, key = game.keys.keyToSave): void {
   if (!key) return game.changed();
-  saveKeyFile(game, key);
-  game.noteBackup();
+  const past = game.keys.pastKeys.filter((it) => it.public !== key.public);
+  saveKeyFile(game, key, past);
+  game.custody.noteCopies([key, ...past].map((it) => it.public));
 }
 
 export function SignIn({ game }: Props) {
@@ -123,7 +135,7 @@ function SecondKey({ game, lent }: Props & { lent: Pair }) {
           Open
         </button>
         <Copy label="Copy link" text={link} key={link} />
-        <button class="button plain" onClick={() => saveKeyFile(game, lent, `-${lent.public.slice(0, 8)}`)}>
+        <button class="button plain" onClick={() => saveKeyFile(game, lent)}>
           Save file
         </button>
         <button class="button plain" onClick={() => setScanned(!isScanned)}>
@@ -143,7 +155,7 @@ function ImportKey({ game, check }: Props & { check(signIn: Promise<unknown>): v
       .text()
       .then(JSON.parse)
       .catch(() => null);
-    const { citizen, secret, safe_until, has_joined, next_keys } = parsed ?? {};
+    const { citizen, secret, safe_until, has_joined, next_keys, past_keys } = parsed ?? {};
     if (!Number.isInteger(citizen) || !SECRET.test(secret)) throw new Error("That is not a key file.");
     // The command line keeps the keys of an unfinished replacement beside the old one.
     const keys = [{ secret, safe_until: safe_until ?? (has_joined ? 0 : undefined) }, next_keys]
@@ -155,6 +167,7 @@ function ImportKey({ game, check }: Props & { check(signIn: Promise<unknown>): v
         secret: it.secret,
         safeUntil: Number.isSafeInteger(it.safe_until) ? it.safe_until : undefined,
       })),
+      [past_keys].flat().filter((it) => typeof it === "string" && SECRET.test(it)),
     );
   };
   const choose = () => {
@@ -174,7 +187,9 @@ function ImportKey({ game, check }: Props & { check(signIn: Promise<unknown>): v
 
 export function Keys({ game }: Props) {
   const live = game.me?.keys.filter((key) => key.revoked_at === null) ?? [];
-  const { keyToSave, isReplacingKey, mayForget } = game.keys;
+  const { keyToSave, isReplacingKey, pastKeys } = game.keys;
+  const { needs, unsaved, isBackedUp } = game.custody;
+  const replace = () => (!game.passkeys.holds(game.publicKey!) || confirm(PASSKEY_ENDS)) && game.keys.replaceKey();
   const isOwner = live.some((key) => key.public === game.publicKey && key.owner);
   if (game.offeredCode) {
     return (
@@ -200,7 +215,7 @@ export function Keys({ game }: Props) {
           <Copy
             label="Copy code"
             text={codeOf(game, keyToSave)}
-            copied={() => game.noteBackup()}
+            copied={() => game.custody.noteCopies([keyToSave.public])}
             key={keyToSave.public}
           />
         )}
@@ -252,21 +267,35 @@ export function Keys({ game }: Props) {
       <button
         class={isReplacingKey && !game.hasEnded ? "button pending" : "button"}
         disabled={!isOwner}
-        onClick={({ detail }) => detail !== 2 && game.keys.replaceKey()}
+        onClick={({ detail }) => detail !== 2 && replace()}
       >
         Replace this key
       </button>
+      {keyToSave && !isBackedUp && pastKeys.length > 0 && (
+        <div class="trial">
+          <p>Only this browser has your new key. Save it, or you could lose your citizen.</p>
+          <button class="button" onClick={() => backUp(game)}>
+            Save the new key
+          </button>
+        </div>
+      )}
       <h3>Another citizen</h3>
       <SignIn game={game} />
       <h3>Log out</h3>
       <p class="quiet">
-        On a shared computer, make the browser forget every key of this citizen. {!mayForget && "Save the key first."}
+        On a shared computer, make the browser forget every key of this citizen.{" "}
+        {(["claim", "own", "open"] as const).map((need) => needs.has(need) && NEEDS[need]).find(Boolean)}
       </p>
+      {unsaved.map((kept) => (
+        <button class="link" key={kept.public} onClick={() => backUp(game, kept)}>
+          Save the key {short(kept.public)}
+        </button>
+      ))}
       <div class="row">
         <button class="button" onClick={() => game.logOut({ forgets: false })}>
           Log out
         </button>
-        <button class="button plain" disabled={!mayForget} onClick={() => game.logOut({ forgets: true })}>
+        <button class="button plain" disabled={needs.size > 0} onClick={() => game.logOut({ forgets: true })}>
           Log out and forget key
         </button>
       </div>

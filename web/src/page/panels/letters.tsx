@@ -3,7 +3,7 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { liveKey } from "../../client/index.ts";
 import type { Game } from "../game.ts";
-import type { Copy } from "../letters.ts";
+import { isOwn, type Copy } from "../letters.ts";
 import { duration, plainText } from "../words.ts";
 import { HandleOf } from "./names.tsx";
 import { OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
@@ -11,6 +11,8 @@ import { OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
 const STRANGERS_SHOWN = 20;
 /** A letter's room depends on its recipient's keys, which are looked up anew so often. */
 const RECIPIENT_TICKS = 50;
+
+const STATES: Partial<Record<Copy["state"], string>> = { sending: "not confirmed yet", undelivered: "not delivered" };
 
 export const unreadCount = ({ letters }: Game): number => letters.all.filter(({ state }) => state === "unread").length;
 
@@ -28,8 +30,7 @@ export function Mailbox({ game }: Props) {
   const { mail } = game.society;
   const { all } = game.letters;
   const peers = [...new Set(all.map(({ peer }) => peer).reverse())];
-  const isKnown = (id: number) =>
-    game.society.isFriend(id) || all.some(({ peer, state }) => peer === id && state === "sent");
+  const isKnown = (id: number) => game.society.isFriend(id) || all.some((copy) => copy.peer === id && isOwn(copy));
   const strangers = peers.filter((id) => !isKnown(id));
   const [shown, setShown] = useState(STRANGERS_SHOWN);
   const rowOf = (id: number) => {
@@ -95,13 +96,13 @@ export function Correspondence({ game }: Props) {
       </p>
       <ol class="thread" aria-label="Letters" ref={list}>
         {thread.map((copy) => (
-          <li key={copy.id} class={copy.state === "sent" ? "sent" : ""}>
+          <li key={copy.id} class={isOwn(copy) ? `own ${copy.state}` : ""}>
             {copy.text === null ? <i>No key in this browser opens this letter.</i> : <bdi>{copy.text}</bdi>}
-            <small>{ageOf(game, copy)}</small>
+            <small>{STATES[copy.state] ?? ageOf(game, copy)}</small>
           </li>
         ))}
       </ol>
-      {game.hearing.isMuted(id) && <p class="quiet">This citizen is muted, so these letters are hidden.</p>}
+      {game.hearing.isMuted(id) && <p class="quiet">This citizen is muted, so their letters are hidden.</p>}
       <GuestNote game={game} />
       <Composer game={game} bytesMax={to?.letterBytesMax} />
       {trouble && <Waiting trouble={trouble} />}

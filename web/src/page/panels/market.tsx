@@ -1,11 +1,23 @@
 import { useState } from "preact/hooks";
 import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, PRICE_MAX, spare } from "../../client/index.ts";
 import type { Citizen, Good, Level, Lot, Order } from "../../client/index.ts";
-import { count, figure, nameOf } from "../words.ts";
+import { count, figure, nameOf, some } from "../words.ts";
 import { NumberField, Refusal, useNumber } from "./fields.tsx";
 import { ActButton, Bound, GoodPicker, ProvedAt, useName, Waiting, type Props } from "./parts.tsx";
 
 const PRICES_SHOWN = 5;
+const ORDERS = "own-orders";
+
+/** For the panel's header, since the orders themselves may lie below its edge. */
+export function OrderCount({ game }: Props) {
+  const { length } = game.me!.dealings.orders;
+  if (length === 0) return null;
+  return (
+    <button class="link" onClick={() => document.getElementById(ORDERS)!.scrollIntoView({ block: "nearest" })}>
+      {some(length, "order")} waiting
+    </button>
+  );
+}
 
 export function Market({ game }: Props) {
   const me = game.me!;
@@ -54,7 +66,7 @@ export function Market({ game }: Props) {
         no match waits here.
       </p>
       <Bound game={game} goods={["coin", good]} />
-      <ul class="rows" aria-label="Your orders">
+      <ul class="rows" id={ORDERS} aria-label="Your orders">
         {orders.map((own) => (
           <Resting game={game} order={own} key={own.number} />
         ))}

@@ -1,8 +1,9 @@
 // The player's public mute list, the lists of others to which the player subscribes, and this browser's own mutes.
 
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { some } from "../words.ts";
-import { HandleOf } from "./names.tsx";
+import { CitizenName, HandleOf } from "./names.tsx";
 import { ActButton, OnceButton, Waiting, type Props } from "./parts.tsx";
 
 const ROWS_A_PAGE = 20;
@@ -33,23 +34,33 @@ export function MuteLists({ game }: Props) {
           </li>
         ))}
       </ul>
+      <MutedHere game={game} ids={unlisted}>
+        {unlisted.length === 0 ? (
+          <p class="quiet">Nobody who is not on your list.</p>
+        ) : (
+          <Publish game={game} citizens={unlisted} />
+        )}
+      </MutedHere>
+      <h3>Your list</h3>
+      <p class="quiet">It has {some(lists.muted.length, "citizen")}. Everybody can read it, and subscribe to it.</p>
+      <Citizens game={game} label="Your mute list" ids={lists.muted}>
+        {(id) => <Unlist game={game} id={id} />}
+      </Citizens>
+    </>
+  );
+}
+
+export function MutedHere({ game, ids, children }: Props & { ids: number[]; children?: ComponentChildren }) {
+  return (
+    <>
       <h3>Muted in this browser</h3>
-      {unlisted.length === 0 ? (
-        <p class="quiet">Nobody who is not on your list.</p>
-      ) : (
-        <Publish game={game} citizens={unlisted} />
-      )}
-      <Citizens label="Muted in this browser" ids={unlisted}>
+      {children}
+      <Citizens game={game} label="Muted in this browser" ids={ids}>
         {(id) => (
           <button class="button plain" onClick={() => game.mark("muted", [id], false)}>
             Unmute
           </button>
         )}
-      </Citizens>
-      <h3>Your list</h3>
-      <p class="quiet">It has {some(lists.muted.length, "citizen")}. Everybody can read it, and subscribe to it.</p>
-      <Citizens label="Your mute list" ids={lists.muted}>
-        {(id) => <Unlist game={game} id={id} />}
       </Citizens>
     </>
   );
@@ -78,7 +89,12 @@ export function Unlist({ game, id }: Props & { id: number }) {
   );
 }
 
-function Citizens({ label, ids, children }: { label: string; ids: number[]; children(id: number): unknown }) {
+function Citizens({
+  game,
+  label,
+  ids,
+  children,
+}: Props & { label: string; ids: number[]; children(id: number): unknown }) {
   const [shown, setShown] = useState(ROWS_A_PAGE);
   return (
     <>
@@ -87,7 +103,7 @@ function Citizens({ label, ids, children }: { label: string; ids: number[]; chil
           <li key={id}>
             <div>
               <a class="link" href={`#citizen/${id}`}>
-                Citizen {id}
+                <CitizenName game={game} id={id} />
               </a>
             </div>
             {children(id)}

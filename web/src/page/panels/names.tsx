@@ -1,7 +1,7 @@
 // How a citizen is named. A handle is a green badge, which no name can imitate.
 
 import type { Named } from "../hearing.ts";
-import type { Props } from "./parts.tsx";
+import { useLookup, type Props } from "./parts.tsx";
 
 export const Handle = ({ handle }: { handle: string }) => <span class="handle">@{handle}</span>;
 
@@ -20,4 +20,29 @@ export function Who({ game, who }: Props & { who: Named }) {
 export function HandleOf({ game, id }: Props & { id: number }) {
   const handle = game.society.handleOf(id);
   return handle ? <Handle handle={handle} /> : <>Citizen {id}</>;
+}
+
+/** Names are not unique, so the number is always shown too. */
+export function CitizenName({ game, id }: Props & { id: number }) {
+  const record = useLookup(`${id}`, null, () => game.checker.call("entity", id, 0)).found?.value;
+  return record?.type === "citizen" ? (
+    <>
+      <bdi>{record.name}</bdi> ({record.handle && `@${record.handle}, `}citizen {id})
+    </>
+  ) : (
+    <>citizen {id}</>
+  );
+}
+
+export function Names({ game, citizens }: Props & { citizens: number[] }) {
+  return (
+    <>
+      {citizens.map((id, place) => (
+        <span key={id}>
+          {place > 0 && ", "}
+          <CitizenName game={game} id={id} />
+        </span>
+      ))}
+    </>
+  );
 }

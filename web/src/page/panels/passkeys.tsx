@@ -22,6 +22,14 @@ export function PasskeySection({ game, isOwner }: Props & { isOwner: boolean }) 
           Save a key file too, in case this address goes away.
         </p>
       )}
+      {passkeys.isUnchecked && (
+        <p>
+          Your passkey has not been tried yet.{" "}
+          <button class="link" onClick={() => passkeys.check().catch((error) => game.complain(error))}>
+            Try my passkey
+          </button>
+        </p>
+      )}
       <OnceButton
         disabled={!isOwner || Boolean(obstacle)}
         isPlain={passkeys.isCovered}

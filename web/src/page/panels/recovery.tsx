@@ -13,7 +13,8 @@ import {
 import type { Game } from "../game.ts";
 import type { Kept } from "../keyring.ts";
 import { permanent } from "../links.ts";
-import { ActButton, useLookup, Waiting, type Props } from "./parts.tsx";
+import { CitizenName, Names } from "./names.tsx";
+import { ActButton, OnceButton, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Copy } from "./share.tsx";
 
 const LOOK_MS = 3_000;
@@ -29,18 +30,6 @@ export function ticksInWords(game: Game, ticks: number): string {
   const isApt = ([length]: (typeof UNITS)[number]) => seconds >= 2 * length || Math.round(seconds) === length;
   const [length, unit] = UNITS.find(isApt) ?? [1, "second"];
   return Math.round(seconds / length).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" });
-}
-
-/** Names are not unique, so the number is always shown too. */
-export function CitizenName({ game, id }: Props & { id: number }) {
-  const record = useLookup(`${id}`, null, () => game.checker.call("entity", id, 0)).found?.value;
-  return record?.type === "citizen" ? (
-    <>
-      <bdi>{record.name}</bdi> ({record.handle && `@${record.handle}, `}citizen {id})
-    </>
-  ) : (
-    <>citizen {id}</>
-  );
 }
 
 /** The id of the citizen with this handle or number. */
@@ -94,13 +83,13 @@ export function useRequestLink(game: Game): void {
 }
 
 /** Looks again every few seconds. Ticks would not do, since a full world sends none to the welcome screen. */
-function useGuard(game: Game, ward: number) {
+function useGuard(game: Game, ward: number, since = 0) {
   const [round, setRound] = useState(0);
   useEffect(() => {
     const timer = setInterval(() => setRound((old) => old + 1), LOOK_MS);
     return () => clearInterval(timer);
   }, []);
-  return useLookup(`${ward}`, round, () => game.checker.call("guard", ward, 0));
+  return useLookup(`${ward} ${since}`, round, () => game.checker.call("guard", ward, since));
 }
 
 export function Approve({ game }: Props) {
@@ -122,7 +111,8 @@ export function Approve({ game }: Props) {
 }
 
 function Approval({ game, ward, newKey: key }: Props & { ward: number; newKey: Hex }) {
-  const { found, trouble } = useGuard(game, ward);
+  const noted = game.guardianship.approvalFor(ward);
+  const { found, trouble } = useGuard(game, ward, noted?.tick);
   const [hasSpoken, setSpoken] = useState(false);
   if (!found) return <Waiting trouble={trouble} />;
   const [me, who] = [game.saved.citizen!, <CitizenName game={game} id={ward} />];
@@ -145,8 +135,15 @@ function Approval({ game, ward, newKey: key }: Props & { ward: number; newKey: H
       </div>
     );
   }
+  const verb = { type: "approve_recovery", ward, key } as const;
   return (
     <div class="trial sign-in">
+      {noted?.key === key && (
+        <p class="error">
+          You approved this key before, and that approval has ended. Unless you took it back, an owner of the citizen
+          has stopped this recovery, and the request may be a thief's.
+        </p>
+      )}
       <p>
         This gives {who} to whoever made the request, and <b>anybody can make one</b>. Call your friend, and have them
         read out these characters from their own screen: <code>{fingerprint(key)}</code>
@@ -156,9 +153,13 @@ function Approval({ game, ward, newKey: key }: Props & { ward: number; newKey: H
         <input type="checkbox" checked={hasSpoken} onChange={(event) => setSpoken(event.currentTarget.checked)} />I have
         spoken to my friend, and the characters match
       </label>
-      <ActButton game={game} verb={{ type: "approve_recovery", ward, key }} disabled={!hasSpoken}>
+      <OnceButton
+        disabled={!hasSpoken && !game.deeds.isPending(verb)}
+        isPending={() => game.deeds.isPending(verb)}
+        act={() => (setSpoken(false), game.act(verb))}
+      >
         Approve
-      </ActButton>
+      </OnceButton>
     </div>
   );
 }
@@ -198,8 +199,8 @@ function Request({ game, kept }: Props & { kept: Kept }) {
       .finally(() => (isClaiming.current = false));
   };
   const forget = () => {
-    if (confirm("Forget this request? Approvals of it are then of no use to you."))
-      void game.keys.keyring.forget(kept).then(
+    if (confirm("Forget this request? Later approvals of it are then of no use to you."))
+      void game.custody.giveUpRequest(kept).then(
         () => game.changed(),
         (error) => game.complain(error),
       );
@@ -207,6 +208,10 @@ function Request({ game, kept }: Props & { kept: Kept }) {
   const request = requestFor(kept.citizen, kept.public);
   const recovery = found?.recoveries.find(({ key }) => key === kept.public);
   const left = (due: number) => ticksInWords(game, due - found!.open);
+  const { citizens: guardians = [] } = found?.change?.to ?? found?.guardians ?? {};
+  useEffect(() => {
+    if (recovery && !kept.wasApproved) game.guardianship.mark(kept, { wasApproved: true }).catch(() => {});
+  }, [Boolean(recovery)]);
   return (
     <section class="trial sign-in" aria-label="Your request">
       <p>
@@ -215,28 +220,30 @@ function Request({ game, kept }: Props & { kept: Kept }) {
       {!found && <Waiting trouble={trouble} />}
       {found && !isDue && (
         <>
+          {kept.wasApproved && !recovery && (
+            <p class="error">
+              The approvals have ended: an owner of the citizen stopped them, or they were taken back.
+            </p>
+          )}
           <p role="status">
             <b>
-              {found.change
-                ? `New guardians take over in about ${left(found.change.due)}. Ask them then.`
-                : recovery?.due
-                  ? `Approved. Come back to this browser in about ${left(recovery.due)}.`
-                  : `${recovery?.guardians.length ?? 0} of ${found.guardians.needed} guardians have approved.`}
+              {guardians.length === 0
+                ? "An owner has removed the guardians, so nobody can approve this request."
+                : found.change
+                  ? `New guardians take over in about ${left(found.change.due)}. Ask them then.`
+                  : recovery?.due
+                    ? `Approved. Come back to this browser in about ${left(recovery.due)}.`
+                    : `${recovery?.guardians.length ?? 0} of ${found.guardians.needed} guardians have approved.`}
             </b>
           </p>
-          <p class="quiet">
-            Send the link to{" "}
-            {(found.change?.to ?? found.guardians).citizens.map((id, place) => (
-              <span key={id}>
-                {place > 0 && ", "}
-                <CitizenName game={game} id={id} />
-              </span>
-            ))}
-            . Then call them, and read out <code>{fingerprint(kept.public)}</code>. The new key is only in this browser,
-            so do not clear its data.
-          </p>
+          {guardians.length > 0 && (
+            <p class="quiet">
+              Send the link to <Names game={game} citizens={guardians} />. Then call them, and read out{" "}
+              <code>{fingerprint(kept.public)}</code>. The new key is only in this browser, so do not clear its data.
+            </p>
+          )}
           <div class="row">
-            <Copy label="Copy request" text={permanent(game, `#${request}`)} />
+            {guardians.length > 0 && <Copy label="Copy request" text={permanent(game, `#${request}`)} />}
             <button class="link" onClick={forget}>
               Give up
             </button>

@@ -195,6 +195,7 @@ export function Witnesses({ game }: Props) {
   }, []);
 
   const isSplit = dev?.some(({ side }) => side !== dev[0]!.side);
+  const isSilent = game.health === "halted" || game.health === "unreachable";
   const ids = [...witnesses.keys()];
   const halves = [ids.slice(0, ids.length >> 1), ids.slice(ids.length >> 1)];
   return (
@@ -221,11 +222,11 @@ export function Witnesses({ game }: Props) {
       <ul class="rows">
         {witnesses.map((witness, id) => {
           const state = dev?.[id];
-          const hasSigned = game.ticks.some(({ signers }) => signers.includes(id));
+          const hasSigned = !isSilent && game.ticks.some(({ signers }) => signers.includes(id));
           const notes = [
             state?.running === false
               ? "stopped"
-              : `signed ${game.ticks.filter(({ signers }) => signers.includes(id)).length} of the last ${game.ticks.length}`,
+              : `signed ${game.ticks.filter(({ signers }) => signers.includes(id)).length} of the last ${game.ticks.length}${isSilent ? " before ticks stopped coming" : ""}`,
             isSplit && `side ${state!.side + 1}`,
             game.url && game.witnessName(game.url) === witness.name && "yours",
           ];
