@@ -1,7 +1,10 @@
 // Which lines the chat folds, for scripts of several kinds.
 
 import { expect, test } from "vitest";
+import type { Thing } from "../src/client/index.ts";
 import { Floods, type Line } from "../src/page/floods.ts";
+import type { Game } from "../src/page/game.ts";
+import { Hearing } from "../src/page/hearing.ts";
 
 const [ME, FRIEND, SPAMMERS] = [1, 2, 100];
 
@@ -110,4 +113,16 @@ test("a flooder is heard again once it has rested, and is then no longer reporte
   const { floods } = run([burst], [ME], 61);
   expect([floods.shown.map(({ text }) => text), floods.report[0]!.count]).toEqual([["Line 60"], 20]);
   expect(run([burst]).floods.report).toEqual([]);
+});
+
+test("a talk that is no din does not become one because a page hears its last seconds at once", () => {
+  const hearing = new Hearing({ saved: { muted: [] }, society: { isListed() {}, isFriend() {} } } as unknown as Game);
+  const speakers = Array.from({ length: 13 }, (_, id) => ({
+    type: "citizen",
+    id,
+    name: `${id}`,
+    speech: { at: 100 - id, text: `Line ${id}` },
+  }));
+  hearing.handleThings(100, speakers as Thing[], new Map());
+  expect(hearing.lines.map(({ id }) => id)).toEqual(speakers.map(({ id }) => id).reverse());
 });

@@ -32,7 +32,7 @@ function needOf(kept: Kept, known: Knowledge): Need | null {
   const { record, copies, passkeys, doomed } = known;
   const isLive = record ? liveKey(record.me, kept.public) !== undefined : !kept.isDead;
   if (copies.includes(kept.public)) return null;
-  if (record && isLive && passkeys.includes(kept.public) && !doomed.includes(kept.public)) return null;
+  if (isLive && passkeys.includes(kept.public) && !doomed.includes(kept.public)) return null;
   if (isRequest(kept)) return "claim";
   // A second key, which is no owner's and to which no letter is sealed.
   if (kept.isLent) return null;

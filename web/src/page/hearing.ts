@@ -56,9 +56,13 @@ export class Hearing {
       const isNew = old?.type === "citizen" ? old.speech?.at !== speech.at : now - speech.at <= SPEECH_TICKS;
       if (!isNew || this.isMuted(id)) continue;
       // Several lines that were said in one tick come as one speech.
-      for (const text of speech.text.split("\n")) lines.push({ id, name, handle, at: now, text });
+      for (const text of speech.text.split("\n")) lines.push({ id, name, handle, at: speech.at, text });
     }
-    this.floods.hear(now, lines);
+    // By when they were said, or all that a new page hears in its first tick would be a din.
+    this.floods.hear(
+      now,
+      lines.sort((one, other) => one.at - other.at),
+    );
 
     const speakers = new Map(this.lines.map(({ name, id }) => [name, id]));
     const named = [...this.lines, ...things.filter((thing) => thing.type === "citizen")];
