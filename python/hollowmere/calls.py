@@ -7,13 +7,17 @@ from typing import Literal
 from . import layouts
 
 State = Literal["unsigned", "out", "expired"]
+# The only verb of recovery that adds a key.
+CLAIM_RECOVERY = layouts.RECOVERY_PREFIX + bytes([6])
 
 
 class Call:
     def __init__(self, verb: bytes) -> None:
-        self.adds = verb[:1] in (layouts.AddKey.tag, layouts.ReplaceKey.tag)
+        is_of_guardians = verb.startswith(layouts.RECOVERY_PREFIX) and verb != CLAIM_RECOVERY
+        self.adds = verb[:1] in (layouts.AddKey.tag, layouts.ReplaceKey.tag) and not is_of_guardians
         self.revokes = verb[:1] in (layouts.RevokeKey.tag, layouts.ReplaceKey.tag)
         self.changes_keys = self.adds or self.revokes
+        self.is_urgent = self.changes_keys or is_of_guardians
         # Of its newest action. One that is `out` has applied or may yet.
         self.state: State = "unsigned"
         # A join is its caller's to repeat.

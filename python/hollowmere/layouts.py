@@ -295,6 +295,10 @@ class AddKey(Struct, tag=0x4C):
     owner: bool
 
 
+# Each verb of recovery begins as an `add_key` of 32 zero bytes, and has its tag where that has a `bool`.
+RECOVERY_PREFIX = AddKey.tag + bytes(32)
+
+
 class RevokeKey(Struct, tag=0x4D):
     key: Hash
 

@@ -11,24 +11,22 @@ from .actions import Key
 from .borsh import U8, U32, U64, Hash, Reader, Struct, check
 from .client import LIFE_TICKS_DEFAULT, Client, leap_from
 from .gateways import Unreachable
-from .layouts import Account, AddKey, FollowCitizen, read_record
+from .layouts import RECOVERY_PREFIX, Account, FollowCitizen, read_record
 from .world import CannotEnter, World
 
 CLOCK_ID = 2**24 - 701
-# Each verb begins as an `add_key` of 32 zero bytes, and has its tag where that has a `bool`.
-PREFIX = AddKey.tag + bytes(32)
 # So many ticks pass between two looks, the most while the end is far.
 LOOK_TICKS_MIN, LOOK_TICKS_MAX = 2, 50
 
 
 class RecoveryVerb(Struct):
     def encode(self) -> bytes:
-        return PREFIX + super().encode()
+        return RECOVERY_PREFIX + super().encode()
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
-        check(data.startswith(PREFIX), "that is no verb of recovery")
-        return super().decode(data.removeprefix(PREFIX))
+        check(data.startswith(RECOVERY_PREFIX), "that is no verb of recovery")
+        return super().decode(data.removeprefix(RECOVERY_PREFIX))
 
 
 class Guardians(Struct):

@@ -34,6 +34,8 @@ def _plain(value: Any) -> Any:
         return _plain(value._asdict())
     if isinstance(value, Mapping):
         return {_key(_plain(key)): _plain(item) for key, item in value.items()}
+    if isinstance(value, set | frozenset):
+        return _plain(sorted(value))
     if isinstance(value, list | tuple):
         return [_plain(item) for item in value]
     return value.hex() if isinstance(value, bytes) else value

@@ -75,6 +75,22 @@ async def test_a_walk_goes_on_after_a_move_that_expired(monkeypatch: pytest.Monk
 
 
 @story
+async def test_a_walk_ends_once_its_key_is_revoked(dev: Dev) -> None:
+    async with World.open(dev.url) as world:
+        bot = Bot(await world.join("Ada"))
+        here = bot.position
+        goal = bot.land.next_leg(here, Tile(here.x + 3, here.y)) or bot.land.next_leg(here, Tile(here.x - 3, here.y))
+        assert goal
+        await bot.act(game.ReplaceKey(Key().public))
+        with pytest.raises(Rejected):
+            await asyncio.wait_for(bot.walk_to(goal), 120)
+
+
+def test_to_json_writes_a_set_as_a_list() -> None:
+    assert to_json({9, 4711, 7}) == "[7, 9, 4711]"
+
+
+@story
 async def test_an_async_callback_is_awaited_and_an_async_test_refused(dev: Dev) -> None:
     saved = list[int]()
 

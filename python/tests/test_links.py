@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from test_witnesses import story
 
-from hollowmere import Client, Closed, Fate, Key, client, layouts, stream
+from hollowmere import Client, Closed, Fate, Key, client, layouts, recovery, stream
 from hollowmere.link import Link
 from hollowmere.policy import Input
 from hollowmere.scenes import Doubt
@@ -299,6 +299,22 @@ async def test_a_change_of_keys_is_signed_anew_but_never_after_a_later_one(monke
     assert first.result().kind == "expired"
     assert [it.action.body.verb for it in town.client._waiting] == verbs[1:]
     second.cancel()
+
+
+@story
+async def test_a_revocation_is_signed_anew_though_a_recovery_was_cancelled_behind_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    town = far_behind(monkeypatch)
+    verbs = [layouts.RevokeKey.tag, recovery.CancelRecovery().encode()]
+    calls = [asyncio.create_task(town.client.act(it)) for it in verbs]
+    await spin()
+    town.stuck_at = dict.fromkeys(town.urls, math.inf)
+    town.run(0.5)
+    await spin()
+    assert verbs[0] in [it.action.body.verb for it in town.client._waiting]
+    for call in calls:
+        call.cancel()
 
 
 @pytest.mark.parametrize("verb", [layouts.RevokeKey.tag, layouts.ReplaceKey.tag])

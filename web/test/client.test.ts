@@ -479,6 +479,16 @@ test.each(["revoke_key", "replace_key"] as const)("%s is signed anew though othe
   expect((await fate).type).toBe("applied");
 });
 
+test("a revocation is signed anew though a recovery was cancelled behind it", async () => {
+  await lagFarBehind();
+  const fates = Promise.all([
+    client.act({ type: "revoke_key", key: new Key().public }),
+    client.act({ type: "cancel_recovery" }),
+  ]);
+  await catchUpAfter(0);
+  expect((await fates).map(({ type }) => type)).toEqual(["applied", "applied"]);
+});
+
 test("an action is not signed anew once its life is over by either clock", async () => {
   for (const witness of script.witnesses) witness.is = "censoring";
   await play();
@@ -669,6 +679,16 @@ test("a walk goes on after a move that expired", async () => {
   script.changes = { walk: { ...client.me.walk, to: goal } };
   await pass(25);
   expect(walk.hasArrived).toBe(true);
+});
+
+test("a walk ends once its key is revoked", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "censoring";
+  script.changes = { keys: client.me.keys.map((key) => ({ ...key, revoked_at: script.newest })) };
+  let end: unknown;
+  client.walkTo({ x: 17, y: 16 }).catch((error) => (end = String(error)));
+  await pass(25);
+  expect(end).toContain("revoked");
 });
 
 test("rejoin refuses a citizen that has lapsed", async () => {

@@ -32,6 +32,10 @@ test("guards are read as in the vectors", () => {
 test("a request is read from a link, and a secret code is none", () => {
   const { ward, key } = readRequest(`https://example.org/?world=1#${VECTORS.request} `)!;
   expect([requestFor(ward, key), readRequest(`${ward}-${key}`)]).toEqual([VECTORS.request, null]);
+  expect([readRequest(`${VECTORS.request}, thanks!`), readRequest(`${VECTORS.request}0`)]).toEqual([
+    { ward, key },
+    null,
+  ]);
 });
 
 test("a bot waits for its guardian and the delay, and comes back as an owner", async () => {
@@ -48,8 +52,9 @@ test("a bot waits for its guardian and the delay, and comes back as an owner", a
 
   const recovering = recover(world, ada.citizen, key);
   await expect.poll(async () => (await lookUpGuard(world, ada.citizen)).change).toBe(null);
+  const shown = ada.next(({ me }) => me && guardOf(me).recoveries.length);
   const approved = await bram.act({ type: "approve_recovery", ward: ada.citizen, key: key.public });
-  const { tick } = await ada.next(({ me }) => me && guardOf(me).recoveries.length);
+  const { tick } = await shown;
   expect(tick).toBeLessThanOrEqual(approved.tick + 1);
   const back = await recovering;
   expect(back.tick!.tick).toBeGreaterThan(approved.tick + 16);

@@ -112,5 +112,6 @@ describe("in a world", () => {
     ]);
     expect(await world.social.hidden(reader.citizen)).toEqual(new Set([spammer, bore]));
     expect(await world.social.hidden(null, [reader.citizen])).toEqual(new Set([bore]));
+    expect(JSON.stringify(await world.social.hidden(null, [reader.citizen]))).toBe(`[${bore}]`);
   });
 });

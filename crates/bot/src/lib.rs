@@ -261,14 +261,22 @@ impl Bot {
         self.act(verb).await
     }
 
+    fn is_revoked(&self) -> bool {
+        let record = self.player.client().seen().and_then(|seen| seen.record.as_ref());
+        let account = record.and_then(|(_, record)| Account::of_record(record));
+        account.is_some_and(|account| account.live_key(&self.key).is_none())
+    }
+
     /// Walks round obstacles until `goal` is `within` so many tiles, and waits out a halt. False if there is no such way.
+    /// [`Error::Rejected`] if the bot's key was revoked.
     pub async fn walk_to(&mut self, goal: Tile, within: u32) -> Result<bool, Error> {
         while self.position().distance(goal) > within {
             let Some(to) = next_leg(&self.params, self.position(), goal) else { return Ok(false) };
             let walk = match self.act(Verb::Move { to }).await {
                 Ok(Outcome::Moved(walk)) => walk,
                 // A move that expired, as in a halt, says nothing of the way.
-                Ok(_) | Err(Error::Rejected(_)) => continue,
+                Ok(_) => continue,
+                Err(Error::Rejected(_)) if !self.is_revoked() => continue,
                 Err(error) => return Err(error),
             };
             while self.me.walk.started < walk.started

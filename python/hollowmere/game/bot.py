@@ -139,13 +139,18 @@ class Bot:
         return await self.act(verb)
 
     async def walk_to(self, goal: Tile, within: int = 0) -> bool:
-        """Walks round obstacles until the goal is `within` so many tiles. False if there is no such way."""
+        """Walks round obstacles until the goal is `within` so many tiles. False if there is no such way.
+
+        Raises `Rejected` if the bot's key was revoked.
+        """
         while distance(self.position, goal) > within:
             if not (leg := self.land.next_leg(self.position, goal)):
                 return False
             try:
                 await self.act(Move(leg))
             except Rejected:
+                if not self.client.has_live_key:
+                    raise
                 # A move that expired, as in a halt, says nothing of the way.
                 continue
             await self.client.until(

@@ -1,10 +1,13 @@
 // When the verb of an expired action may be signed anew. It must never follow a later call that it could undo.
 
-import type { accountVerbOf } from "./protocol/records.ts";
+import { accountVerbOf } from "./protocol/records.ts";
+import { recoveryVerbOf } from "./protocol/recovery.ts";
 
-type Kind = ReturnType<typeof accountVerbOf>;
+/** Undefined for a game's verb. */
+export const kindOf = (verb: Uint8Array) => recoveryVerbOf(verb) ?? accountVerbOf(verb[0]);
+type Kind = ReturnType<typeof kindOf>;
 
-const adds = (kind: Kind) => kind === "add_key" || kind === "replace_key";
+const adds = (kind: Kind) => kind === "add_key" || kind === "replace_key" || kind === "claim_recovery";
 const revokes = (kind: Kind) => kind === "revoke_key" || kind === "replace_key";
 /** A revocation undoes only the adding of a key. */
 const mayUndo = (kind: Kind, later: Kind) => !revokes(kind) || adds(later);

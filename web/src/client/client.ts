@@ -2,7 +2,7 @@
 
 import { passes } from "./arguments.ts";
 import { encode, toHex, type Hex } from "./borsh.ts";
-import { Calls } from "./calls.ts";
+import { Calls, kindOf } from "./calls.ts";
 import { Emitter } from "./emitter.ts";
 import type { Game, Types } from "./game.ts";
 import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
@@ -287,7 +287,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
     const bytes = encode(this.game.verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.#newest || this.#ending) await this.next();
-    const [kind, isUrgent] = [accountVerbOf(bytes[0]), changesKeys(bytes)];
+    const [kind, isUrgent] = [kindOf(bytes), changesKeys(bytes)];
     const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
     const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
     // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as

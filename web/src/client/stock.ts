@@ -6,6 +6,7 @@ import * as client from "./client.ts";
 import type { ActOptions, ClientOptions } from "./client.ts";
 import type { Game } from "./game.ts";
 import type { Gateways } from "./gateways.ts";
+import { liveKey } from "./protocol/accounts.ts";
 import type { Founding } from "./protocol/founding.ts";
 import type { Follow } from "./protocol/layouts.ts";
 import { asSeen } from "./rules/career.ts";
@@ -95,13 +96,16 @@ export class Client extends client.GameClient<Stock> {
       .sort((one, other) => distance(here, one.at) - distance(here, other.at))[0];
   }
 
-  /** Walks around obstacles until the goal is `within` tiles. False if there is no way to get that close. */
+  /** Walks around obstacles until the goal is `within` tiles. False if there is no way to get that close. A revoked key rejects. */
   async walkTo(goal: Tile, within = 0): Promise<boolean> {
     while (distance(this.position, goal) > within) {
       const to = this.land.nextLeg(this.position, goal);
       if (!to) return false;
-      // A move that expired, as in a halt, says nothing of the way.
-      if ((await this.act({ type: "move", to })).type !== "applied") continue;
+      if ((await this.act({ type: "move", to })).type !== "applied") {
+        if (!liveKey(this.me, this.key!.public)) throw new Error("This key was revoked, and can no longer act.");
+        // A move that expired, as in a halt, says nothing of the way.
+        continue;
+      }
       await this.next(() => distance(this.position, goal) <= within || !distance(this.position, this.me.walk.to));
     }
     return true;

@@ -53,6 +53,12 @@ const PREFIX = [0x4c, ...new Uint8Array(32)];
 
 const isRecovery = (verb: { type: string }): verb is RecoveryVerb => Object.hasOwn(VERB_TAGS, verb.type);
 
+/** Which of these verbs the bytes begin with, if any. */
+export function recoveryVerbOf(bytes: Uint8Array): RecoveryVerb["type"] | undefined {
+  if (!PREFIX.every((byte, at) => bytes[at] === byte)) return undefined;
+  return (Object.keys(VERB_TAGS) as RecoveryVerb["type"][]).find((type) => VERB_TAGS[type] === bytes[PREFIX.length]);
+}
+
 /** Adds these verbs to a union that has `add_key`. */
 export const withRecovery = <V extends { type: string }>(others: b.Codec<V>): b.Codec<V | RecoveryVerb> => ({
   read(reader) {
@@ -109,9 +115,9 @@ export const canGuard = (id: number, { has_earned }: Account, { world }: Foundin
 /** What guardians are asked to approve. It is no secret. */
 export const requestFor = (ward: number, key: b.Hex): string => `recover-${ward}-${key}`;
 
-/** Also of a link that ends with the request. */
+/** Also of a link or a message that holds the request. */
 export function readRequest(text: string): { ward: number; key: b.Hex } | null {
-  const [, ward, key] = /recover-(\d{1,8})-([0-9a-f]{64})$/.exec(text.trim().toLowerCase()) ?? [];
+  const [, ward, key] = /recover-(\d{1,8})-([0-9a-f]{64})\b/.exec(text.trim().toLowerCase()) ?? [];
   return key && Number(ward) < 2 ** 24 ? { ward: Number(ward), key } : null;
 }
 

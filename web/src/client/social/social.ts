@@ -2,6 +2,7 @@
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { encode, toHex, type Hex } from "../borsh.ts";
+import { savable } from "../json.ts";
 import type { Key } from "../protocol/actions.ts";
 import type { Account } from "../protocol/records.ts";
 import { Turns } from "../turns.ts";
@@ -106,7 +107,8 @@ export class Social<C extends Account> {
     const keepers = [...new Set([...own.subscriptions, ...moreKeepers])];
     const listed = (await Promise.all(keepers.map((keeper) => this.lists(keeper, since)))).flatMap((it) => it.muted);
     const friends = new Set(id !== null && listed.length > 0 ? (await this.mailbox(id, since)).friends : []);
-    return new Set([...own.muted, ...listed.filter((other) => !friends.has(other))].filter((other) => other !== id));
+    const all = [...own.muted, ...listed.filter((other) => !friends.has(other))];
+    return savable(new Set(all.filter((other) => other !== id)));
   }
 
   /** All of a citizen's mailboxes as one, with the oldest letter first. */
@@ -133,7 +135,7 @@ export class Social<C extends Account> {
   /** The verb that sends this text. Look `to` up just before, since its keys may change. */
   letter(from: number, to: Member<C>, text: string): { type: "letter"; to: number; sealed: Uint8Array } {
     const address = { world: this.#society.world, from, to: to.id };
-    return { type: "letter", to: to.id, sealed: seal(address, to.readers, text) };
+    return savable({ type: "letter", to: to.id, sealed: seal(address, to.readers, text) });
   }
 
   async #holder(typed: string, since: number): Promise<Proved<number | null>> {
