@@ -48,6 +48,12 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
         "{} exists; for another citizen, pass --as FILE",
         path.display()
     );
+    let recovery = turn::beside(path, "recovering");
+    ensure!(
+        draft.is_some() || !turn::is_there(&recovery)?,
+        "{} holds a recovery that will need this file's name; for another citizen, pass --as FILE",
+        recovery.display()
+    );
     let mut visit = playing.visit_as(draft.as_ref().map(|draft| draft.unconfirmed.clone())).await?;
     super::game::learn_rules(&mut visit).await;
 

@@ -12,15 +12,17 @@ use crate::{
         turn::{self, Turn},
     },
 };
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hollowmere_client::{
     Follow,
-    recovery::{self, Guard, Request},
+    recovery::{self, Guard, Guardians, Request},
 };
 use hollowmere_protocol::{EntityId, FoundingRecord, Tick, account::Account};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::Path;
+
+const NO_GUARDIANS: &str = "an owner has removed the guardians, so nobody can approve this request";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,11 +50,16 @@ pub async fn run(Args { citizen, no_wait, playing }: Args) -> anyhow::Result<()>
     let draft = draft.transpose()?.map(|draft: Draft| draft.unconfirmed);
     // A run may have been killed between writing the citizen file and removing its draft.
     let is_written = draft.as_ref().is_some_and(|draft| draft.is_at(path));
-    ensure!(
-        is_written || !(turn::is_there(path)? || path.is_symlink()),
-        "{} exists; name a new file with --as FILE",
-        path.display()
-    );
+    if !is_written && (turn::is_there(path)? || path.is_symlink()) {
+        ensure!(
+            draft.is_none(),
+            "{} holds the key of your request, and needs the name {}: move that file away, keep it, \
+             and run this again",
+            draft_path.display(),
+            path.display()
+        );
+        bail!("{} exists; name a new file with --as FILE", path.display());
+    }
     let visit = playing.visit_as(draft.clone()).await?;
     let ward = social::id_of(&visit, &citizen).await?;
     ensure!(visit.founding.world.may_be_slot(ward), "{ward} is no citizen");
@@ -70,10 +77,11 @@ pub async fn run(Args { citizen, no_wait, playing }: Args) -> anyhow::Result<()>
 
     let request = Request { ward, key: own.key().public() };
     if !account.is_owner(&request.key) {
+        ensure!(!coming(&guard).citizens.is_empty(), NO_GUARDIANS);
         let recovery = guard.recovery_of(&request.key);
         let asked = json!({ "request": request.to_string(), "recovery": recovery, "tick": tick, "open_ticks": open });
         playing.report(&asked, || {
-            let (all, check) = (&guard.change.as_ref().map_or(&guard.guardians, |it| &it.to).citizens, fingerprint(&request.key));
+            let (all, check) = (&coming(&guard).citizens, fingerprint(&request.key));
             format!(
                 "Send this to your guardians ({}), and tell them by voice that it is yours:\n\n  \
                  hollowmere act approve-recovery {request}\n\nThe key begins {check}. Keep {}, which \
@@ -115,6 +123,11 @@ pub async fn run(Args { citizen, no_wait, playing }: Args) -> anyhow::Result<()>
     Ok(())
 }
 
+/// The guardians that the citizen has, or is about to.
+fn coming(guard: &Guard) -> &Guardians {
+    guard.change.as_ref().map_or(&guard.guardians, |change| &change.to)
+}
+
 /// Saves a new key, before anybody hears of it.
 fn begin(
     visit: &Visit,
@@ -122,9 +135,8 @@ fn begin(
     path: &Path,
     draft_path: &Path,
 ) -> anyhow::Result<CitizenFile> {
-    let coming = guard.change.as_ref().map_or(&guard.guardians, |change| &change.to);
     ensure!(
-        !coming.citizens.is_empty(),
+        !coming(guard).citizens.is_empty(),
         "citizen {ward} has no guardians, so nobody can recover it"
     );
     let (urls, record) = (visit.remotes.urls().to_vec(), FoundingRecord::clone(&visit.founding));
@@ -140,6 +152,9 @@ fn begin(
 /// The count of approvals, which is `None` while none can be given, and that in words.
 fn progress(visit: &Visit, request: Request, guard: &Guard, open: u64) -> (Option<usize>, String) {
     let left = |due: u64| span(&visit.founding, due.saturating_sub(open));
+    if coming(guard).citizens.is_empty() {
+        return (None, format!("Waiting, but {NO_GUARDIANS}."));
+    }
     if let Some(change) = &guard.change {
         return (
             None,

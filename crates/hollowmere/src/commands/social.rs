@@ -144,7 +144,6 @@ pub async fn id_of(visit: &Visit, who: &Who) -> anyhow::Result<EntityId> {
 }
 
 pub async fn verb(visit: &Visit, deed: &Deed) -> anyhow::Result<Vec<u8>> {
-    visit.check_game()?;
     if visit.founding.rules_version < VERSION_SOCIAL {
         let (tick, proof) = look::entity(visit, SCHEDULE_ID, |_| true).await?;
         let schedule = Schedule::from_record(Some(&proof.record), &visit.founding);

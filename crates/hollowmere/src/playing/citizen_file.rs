@@ -117,7 +117,7 @@ impl CitizenFile {
 
     /// Writes `successor` over this file, unless `path` has been given another meanwhile.
     pub fn give_way(&self, path: &Path, successor: &mut Self) -> anyhow::Result<()> {
-        successor.past_keys = self.secrets().into_iter().map(PastKey).collect();
+        successor.inherit(self);
         if !self.is_at(path) {
             successor.add_to_spares(path)?;
             bail!(
@@ -129,6 +129,20 @@ impl CitizenFile {
         replace(path, successor)?;
         // This key's other tries can no longer apply. Any other spare may be live.
         self.drop_spares(path, &Vec::from_iter(self.announced().chain([successor.clone()])))
+    }
+
+    /// Adds every key of `earlier` that may open a letter to the past ones.
+    fn inherit(&mut self, earlier: &Self) {
+        let mut tries = Vec::from_iter(earlier.next_keys.iter().map(|key| key.secret));
+        // Only one try can have applied. If that was not this key, it may have been one in between.
+        if tries.contains(&self.secret) {
+            tries.clear();
+        }
+        for secret in earlier.secrets().into_iter().chain(tries) {
+            if !self.secrets().contains(&secret) {
+                self.past_keys.push(PastKey(secret));
+            }
+        }
     }
 
     /// Takes keys out of the spare file that have moved in, or can never be live.

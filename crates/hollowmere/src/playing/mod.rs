@@ -3,6 +3,7 @@
 mod ask;
 mod citizen_file;
 mod memory;
+mod present;
 pub mod turn;
 pub mod words;
 
@@ -26,6 +27,7 @@ use hollowmere_protocol::{
 };
 use hollowmere_state::Describer;
 use memory::Memory;
+use present::Present;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 use std::{
@@ -86,7 +88,7 @@ pub struct Visit {
     citizen_path: PathBuf,
     memory: Memory,
     /// By a quorum's proof, no later tick was certified when this run asked. `None` if no witness gave one.
-    present: OnceCell<Option<Tick>>,
+    present: OnceCell<Option<Present>>,
 }
 
 impl Drop for Visit {
@@ -259,16 +261,25 @@ impl Visit {
 
     /// To be awaited before a question about the present, since this machine's clock may be behind.
     pub async fn prove_present(&self) {
-        self.present.get_or_init(|| prove_present(&self.remotes, &self.founding)).await;
+        let prove = async || prove_present(&self.remotes, &self.founding).await.map(Present::new);
+        self.present.get_or_init(prove).await;
+    }
+
+    /// After a wait, in which the world may have halted or resumed.
+    pub fn forget_present(&mut self) {
+        self.present.take();
     }
 
     fn proved(&self) -> Option<Tick> {
-        self.present.get().copied().flatten()
+        Some(self.present.get()?.as_ref()?.tick)
     }
 
-    /// By this machine's clock or by the proof, whichever says the later tick.
+    /// By the proof, and only without one by this machine's clock, which may be off either way.
     fn due(&self) -> Tick {
-        self.founding.tick_at(SystemTime::now()).max(self.proved().unwrap_or_default())
+        match self.present.get() {
+            Some(Some(present)) => present.due(self.founding.tick_ms.into()),
+            _ => self.founding.tick_at(SystemTime::now()),
+        }
     }
 
     pub fn is_recent(&self, tick: Tick) -> bool {

@@ -1,7 +1,7 @@
 //! Handles, friends, mute lists and letters, from the command line and from a Rust bot.
 
 use crate::{
-    stale::frozen,
+    stale::{frozen, with_streams},
     world::{World, patiently, until},
 };
 use hollowmere_bot::{Bot, social::Social};
@@ -94,7 +94,7 @@ async fn no_letter_is_sealed_to_the_keys_of_an_old_record() {
     passes(1).await;
     let listing = Params(world.founding.world).directory().unwrap().id_of("bram");
     let [listing, record] = [listing, bram.citizen].map(|id| format!("/v1/entities/{id}"));
-    let liar = frozen(&world, &[&listing, &record]).await;
+    let liar = with_streams(&world, &frozen(&world, &[&listing, &record]).await).await;
     passes(6).await;
 
     world.run("sed -i 's|http://|gone://|' citizen.json").await.unwrap();
@@ -102,4 +102,51 @@ async fn no_letter_is_sealed_to_the_keys_of_an_old_record() {
     let refused = world.run(&write).await.unwrap_err();
     assert!(refused.contains("no witness proved which keys @bram has now"), "{refused}");
     world.run(&format!("{write} --at $URL")).await.unwrap();
+}
+
+const TWO_MEMBERS: &str = "hollowmere join Ada --at $URL; hollowmere act handle ada
+hollowmere join Bram --at $URL --as bram.json; hollowmere act handle bram --as bram.json";
+
+#[tokio::test]
+async fn a_letter_is_sent_from_a_machine_whose_clock_is_ahead() {
+    let world = World::start().await;
+    world.run(TWO_MEMBERS).await.unwrap();
+    let write = "LD_PRELOAD=$(echo /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=+8s \
+                 FAKETIME_DONT_FAKE_MONOTONIC=1 hollowmere act write bram Hello";
+    world.run(write).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_letter_waits_out_a_halt() {
+    let world = World::start().await;
+    world.run(TWO_MEMBERS).await.unwrap();
+    let script = "hollowmere dev stop 2 3; sleep 4
+hollowmere act write bram Hello 2> said &
+until grep -qs halted said || ! kill -0 $!; do sleep 0.1; done
+hollowmere dev start 2 3; wait $! || { cat said >&2; exit 1; }";
+    world.run(script).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_backup_that_meets_a_later_key_keeps_the_key_in_between() {
+    let world = World::start().await;
+    world.run(TWO_MEMBERS).await.unwrap();
+    let read = |name: &str| -> serde_json::Value {
+        std::fs::read_to_string(world.folder.path().join(name)).unwrap().parse().unwrap()
+    };
+    let mut backup = read("citizen.json");
+    world
+        .run("hollowmere act replace-key; hollowmere act write ada Between --as bram.json")
+        .await
+        .unwrap();
+    // A backup from the middle of the first replacement, beside the spare file of an unfinished second one.
+    backup["next_keys"] = serde_json::json!([{ "secret": read("citizen.json")["secret"] }]);
+    world.run("hollowmere act replace-key").await.unwrap();
+    let mut spare = read("citizen.json");
+    spare.as_object_mut().unwrap().remove("past_keys");
+    for (name, file) in [("citizen.json", backup), ("citizen.json.next", spare)] {
+        std::fs::write(world.folder.path().join(name), file.to_string()).unwrap();
+    }
+    let letters = world.run("hollowmere act say Back; hollowmere look letters").await.unwrap();
+    assert!(letters.contains("Between"), "{letters}");
 }

@@ -111,6 +111,13 @@ async fn guardians_recover_a_lost_citizen_and_a_halt_leaves_its_owner_the_time_t
     run("mv citizen.json lost.json").await.unwrap();
     let asked: Value = run(&recover.replace("thief", "citizen")).await.unwrap().parse().unwrap();
     approve(asked["request"].as_str().unwrap()).await;
+    // Neither command leads away from the approved key.
+    let in_the_way =
+        "cp lost.json citizen.json; trap 'rm citizen.json' EXIT; hollowmere recover $ADA";
+    for script in ["hollowmere join Meanwhile --at $URL", in_the_way] {
+        let refused = run(script).await.unwrap_err();
+        assert!(refused.contains("citizen.json.recovering"), "{refused}");
+    }
     assert!(run(step("recover")).await.unwrap().contains("again"));
     run(&format!("{recover}; test ! -e thief.json; test ! -e citizen.json.recovering"))
         .await

@@ -11,7 +11,7 @@ use hollowmere_protocol::{Action, Founding, Tick, encode, keys::SecretKey};
 use hollowmere_testing::TestCommittee;
 use serde_json::Value;
 use std::sync::Arc;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 /// Returns the flag that names it.
 async fn serve(router: Router) -> String {
@@ -29,6 +29,26 @@ pub async fn frozen(world: &World, paths: &[&str]) -> String {
         router = router.route(path, routing::get(async move || Json(answer)));
     }
     serve(router).await
+}
+
+/// Gives that witness the streams of a true one. Takes and returns the flag that names it.
+pub async fn with_streams(world: &World, at: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let flag = format!("--at http://{}", listener.local_addr().unwrap());
+    let hosts = [at, &world.urls[0]].map(|it| it.split_once("//").unwrap().1.to_owned());
+    tokio::spawn(async move {
+        while let Ok((mut player, _)) = listener.accept().await {
+            let hosts = hosts.clone();
+            tokio::spawn(async move {
+                let mut head = [0; 14];
+                player.peek(&mut head).await?;
+                let host = &hosts[usize::from(&head == b"GET /v1/stream")];
+                tokio::io::copy_bidirectional(&mut player, &mut TcpStream::connect(host).await?)
+                    .await
+            });
+        }
+    });
+    flag
 }
 
 pub async fn look(world: &World, words: &str) -> Result<Value, String> {
