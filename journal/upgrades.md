@@ -41,6 +41,7 @@ They can still link with 6df7ebea, which is why the changelog has every witness 
 | No pledge while a seat that had pledged was unlinked | That seat could return with one of those builds, and split the vote. | `the_counting_stays_while_a_seat_that_has_said_that_it_upgraded_cannot_show_it`. In its place, `a_folder_serves_one_process_one_world_one_key_and_one_purpose` shows that a start raises the format, and that a higher one is refused. |
 
 No test runs an older build, so only the trial below showed one refusing its folders.
+A seat can still go back on empty folders, so the second guard [has returned in a narrower form](bugs/upgrade-on-a-stale-pledge.md).
 
 ## Tests
 
