@@ -177,3 +177,13 @@ fn a_false_answer_convicts_its_gateway() {
         assert!(person.troubles.iter().any(is_it), "{:?}", person.troubles);
     }
 }
+
+/// Known issue: see `journal/fates-without-ticks.md`.
+#[test]
+#[should_panic(expected = "the fates are late")]
+fn a_player_has_its_fates_in_time_though_its_witness_answers_no_search() {
+    let mut town = deaf_town(2, 30_000);
+    // The dead connection was at the first.
+    let moods = [Mood::Honest, Mood::Forgetful, Mood::Forgetful, Mood::Forgetful];
+    assert!(settles_within(&mut town, moods, LIMIT_MS), "the fates are late");
+}
