@@ -52,7 +52,7 @@ def offences(world, node, player, is_patient):
     for reason, action in actions:
         yield "an action", protocol.Refusal(action.id(), reason, reason in protocol.FINAL_REFUSALS), frame(submit(action))
     for what, data in {
-        "an unknown request": frame(b"\x09"),
+        "an unknown request": frame(b"\xff"),
         "a byte too many": frame(submit(actions[-1][1]) + b"\0"),
         "a text frame": frame(b"hello", TEXT),
         "a recall without a hello": frame(recall(1, 2)),
@@ -71,7 +71,7 @@ def offences(world, node, player, is_patient):
         "a message of 10,000 bytes": ("oversized", frame(bytes(10_000))),
         "a reserved opcode": ("malformed", frame(b"", RESERVED)),
         **({"silence": ("bad_hello", b""),
-            "4,000 frames at once": ("too_fast", frame(b"\x09") * 4000),
+            "4,000 frames at once": ("too_fast", frame(b"\xff") * 4000),
             "200 forgeries": ("forged", b"".join(frame(submit(forgery._replace(citizen=player.citizen + 500_001 + n, verb=game.join("forger"))))
                                                  for n in range(200)))}
            if is_patient else {}),

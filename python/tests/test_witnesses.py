@@ -48,8 +48,10 @@ class Cheat:
             return replace(reply, receipts=replace(reply.receipts, receipts=[])).encode()
         if self.mode == "hides records" and isinstance(reply, Update):
             return replace(reply, record=None).encode()
-        if self.mode == "holds ticks back" and isinstance(reply, Update):
+        if self.mode in ("holds ticks back", "starves") and isinstance(reply, Update):
             return layouts.Status(reply.certificate.header.tick).encode()
+        if self.mode == "holds ticks back" and isinstance(reply, layouts.StandingReply):
+            return None
         return None if self.mode == "falls silent" else reply.encode()
 
 
@@ -186,6 +188,16 @@ async def test_a_lookup_goes_on_from_a_liar_to_an_honest_witness(dev: Dev) -> No
         cheat.mode = "swaps records"
         assert await world.record(0)
         assert world.gateways.liars == {cheat.url: "the record is not the certified one"}
+
+
+@story
+async def test_an_action_is_proved_applied_though_no_tick_comes(dev: Dev) -> None:
+    async with cheat_before(dev.url.rstrip("/")) as cheat, World.open(cheat.url) as world:
+        client = await join_at_first_address(world)
+        cheat.mode, record = "starves", client.record
+        fate = await client.act(HARMLESS, 96)
+        assert (fate.kind, fate.outcome) == ("applied", NO_SUCH_KEY)
+        assert client.tick.number < fate.tick and client.record != record
 
 
 @story
