@@ -71,6 +71,8 @@ pub struct Bot {
     waiting: VecDeque<(u64, u64)>,
     /// What was sent in its name behind the client's back, and has no fate yet.
     hostile: Vec<Action>,
+    /// Those that a skipped tick may have applied, which its recall will show.
+    hostile_skipped: Vec<Action>,
     /// The last tick whose receipts those were held against.
     followed: Tick,
     /// The tick in which it last acted, by the clock, and how often.
@@ -118,6 +120,7 @@ impl Bot {
             wake_ms: u64::MAX,
             waiting: VecDeque::new(),
             hostile: Vec::new(),
+            hostile_skipped: Vec::new(),
             followed: Tick(0),
             acted: (Tick(0), 0),
             player: None,
@@ -217,9 +220,8 @@ impl Bot {
 
     fn tell_hostile_fates(&mut self, seen: &Seen, out: &mut Output) {
         let tick = seen.tick();
-        // A skipped tick may have had their receipts.
         if std::mem::replace(&mut self.followed, tick).next() != tick {
-            self.hostile.clear();
+            self.hostile_skipped.append(&mut self.hostile);
         }
         self.hostile.retain(|action| {
             let id = Tag::of(&action.id());
@@ -355,8 +357,8 @@ impl Bot {
         out.record(self.citizen, self.witness, saw);
         self.is_behind &= !seen.is_complete(Follow::Citizen(self.citizen))
             || self.client.health() != Health::Live;
-        self.handle_receipts(tick, &seen.receipts, out);
         self.tell_hostile_fates(seen, out);
+        self.handle_receipts(tick, &seen.receipts, out);
         if self.player.is_none()
             && let Some((_, record)) = &seen.record
             && let Some(Entity::Citizen(citizen)) = Entity::decode(record)
@@ -370,7 +372,8 @@ impl Bot {
 
     fn handle_receipts(&mut self, tick: Tick, receipts: &[Receipt], out: &mut Output) {
         for receipt in receipts {
-            if self.role == Role::Spammer {
+            let skipped = self.hostile_skipped.extract_if(.., |it| it.id() == receipt.action);
+            if skipped.count() > 0 || self.role == Role::Spammer {
                 let (action, outcome) = (Tag::of(&receipt.action), receipt.outcome.clone());
                 out.record(self.citizen, self.witness, What::Applied { action, tick, outcome });
             }

@@ -12,8 +12,13 @@ use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Tick, WitnessId};
 use hollowmere_rules::Outcome;
 
 use super::{
-    Excuse, PhaseTally, Promise, Verdict, extracts, join::PROMISED_MS, players::AFTERMATH_MS,
-    spectators::Spectators, succession, verdict::SecondTally,
+    Excuse, PhaseTally, Promise, Verdict, extracts,
+    fates::FATE_MS,
+    join::PROMISED_MS,
+    players::AFTERMATH_MS,
+    spectators::Spectators,
+    succession,
+    verdict::{SecondTally, Skippers},
 };
 use crate::bots::{
     Plan,
@@ -31,6 +36,8 @@ pub struct Audit<'a> {
     verdict: Verdict,
     troupe: Option<(u32, u32)>,
     ended: bool,
+    /// Of the last record.
+    last_ms: u64,
     /// Everyone who ever logged on here.
     sessions: HashMap<EntityId, Session>,
     spectators: Spectators,
@@ -49,6 +56,8 @@ pub struct Audit<'a> {
     stalls: Vec<Range<u64>>,
     /// Who was shown which tick right after which, and when.
     skips: Vec<(EntityId, Tick, Tick, u64)>,
+    /// When each bot began to read, and when it stopped: for a stall on purpose, or as it logged off.
+    readings: HashMap<EntityId, Vec<Range<u64>>>,
 }
 
 #[derive(Default)]
@@ -85,6 +94,7 @@ struct Tracked {
     sequence: u64,
     expiry: Tick,
     scheduled_ms: u64,
+    sent_ms: u64,
     seen_when_sent: Option<Tick>,
     /// What the client said became of it, and when.
     told: Option<(Fate, u64)>,
@@ -129,6 +139,7 @@ impl<'a> Audit<'a> {
             verdict: Verdict { hashes, ..Verdict::default() },
             troupe: None,
             ended: false,
+            last_ms: 0,
             sessions: HashMap::new(),
             spectators: Spectators::default(),
             actions: Vec::new(),
@@ -140,6 +151,7 @@ impl<'a> Audit<'a> {
             looked_ms: None,
             stalls: Vec::new(),
             skips: Vec::new(),
+            readings: HashMap::new(),
         }
     }
 
@@ -158,6 +170,8 @@ impl<'a> Audit<'a> {
         while self.next_second < self.second_at(at_ms) {
             self.end_second();
         }
+        self.last_ms = at_ms;
+        self.note_reading(citizen, &what, at_ms);
         match what {
             what if SPECTATORS.contains(&citizen) => self.spectator(citizen, witness, at_ms, what),
             What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),
@@ -250,6 +264,43 @@ impl<'a> Audit<'a> {
                     self.happenings(at_ms).moves += 1;
                 }
             }
+        }
+    }
+
+    fn note_reading(&mut self, citizen: EntityId, what: &What, at_ms: u64) {
+        let reads = match what {
+            What::Saw { .. } => true,
+            What::Stalled | What::LoggedOff => false,
+            _ => return,
+        };
+        let readings = self.readings.entry(citizen).or_default();
+        match readings.last_mut().filter(|last| last.end == u64::MAX) {
+            Some(last) if !reads => last.end = at_ms,
+            None if reads => readings.push(at_ms..u64::MAX),
+            _ => {}
+        }
+    }
+
+    /// The second step knows when the tick was certified, and whether a quorum ran. A hostile action counts if its
+    /// bot was told of it or it applied, for as long as the bot that had its name read on.
+    fn note_late_fate(&mut self, action: &Tracked) {
+        let (tick, told_ms) = match (action.told, action.applied) {
+            (Some((Fate::Applied(Applied { tick, .. }) | Fate::Rejected(tick), at_ms)), _) => {
+                (tick, at_ms)
+            }
+            (None, Some(applied)) if action.kind != Kind::Honest => (applied.tick, u64::MAX),
+            (None, _) => return,
+        };
+        let mut readings = self.readings.get(&action.citizen).into_iter().flatten();
+        let Some(reading) = readings.find(|it| it.contains(&action.sent_ms)) else { return };
+        let until_ms = told_ms.min(reading.end).min(self.last_ms);
+        let stalls = self.stalls.iter().filter(|stall| stall.start < until_ms);
+        let since_ms = action.sent_ms.max(self.plan.founding.boundary_ms(tick));
+        let from_ms = stalls.map(|stall| stall.end).fold(since_ms, u64::max);
+        if from_ms + FATE_MS < until_ms {
+            let key = (tick, from_ms.div_ceil(1000), until_ms / 1000);
+            let one = Skippers { count: 1, example: action.citizen };
+            self.verdict.late_fates.entry(key).or_default().merge(one);
         }
     }
 
@@ -385,6 +436,7 @@ impl<'a> Audit<'a> {
             sequence,
             expiry,
             scheduled_ms: at_ms.saturating_sub(behind_ms.into()),
+            sent_ms: at_ms,
             seen_when_sent: self.sessions.get(&citizen).and_then(|session| session.seen),
             told: None,
             applied: None,
@@ -485,6 +537,7 @@ impl<'a> Audit<'a> {
             } else if action.told.is_none() {
                 self.verdict.excuses.grant(Excuse::HostileActionWithoutFate);
             }
+            self.note_late_fate(&action);
             if action.kind == Kind::Honest {
                 self.count_wait(&action);
             }

@@ -59,6 +59,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         super::succession::learn(&evidence.plan.founding, handover, &mut findings)?;
     }
     let health = Health::new(&evidence.plan.workload, evidence.faults);
+    evidence.judge_fates(&health, &mut findings);
     let ticks = evidence.time_ticks(&health, until_ms, &mut findings, &mut excuses);
     evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);

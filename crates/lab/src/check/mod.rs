@@ -7,6 +7,7 @@
 mod audit;
 mod excuses;
 mod extracts;
+mod fates;
 mod forgetting;
 mod growth;
 mod histogram;

@@ -460,6 +460,37 @@ fn exactly_once_breaks_on_a_receipt_that_is_lost_in_an_excused_skip() {
 }
 
 #[test]
+fn two_seconds_breaks_on_a_fate_that_takes_over_ten_seconds_while_a_quorum_runs() {
+    // Tick 5 is out at 3.4 s.
+    let told_at = |at_ms| {
+        move |story: &mut Story| {
+            story.of_tick(5)[2].at_ms = at_ms;
+            story.bot.sort_by_key(|record| record.at_ms);
+        }
+    };
+    breaks(&[], told_at(13_400));
+    breaks(&[TwoSeconds], told_at(14_400));
+    breaks(&[], |story| {
+        told_at(14_400)(story);
+        story.fault(Harm::Slow { delay_ms: 900 }, &[0, 1], 5_000, 6_000);
+    });
+}
+
+#[test]
+fn two_seconds_breaks_on_a_hostile_action_that_applied_and_that_its_bot_is_never_told_of() {
+    let untold = |tick| {
+        move |story: &mut Story| {
+            let [sent, _, applied] = story.of_tick(tick);
+            let What::Sent(sent) = &mut sent.what else { unreachable!() };
+            (sent.kind, applied.what) = (Kind::Rival, What::Dialled);
+        }
+    };
+    breaks(&[TwoSeconds], untold(5));
+    // The bot logs off 2 s later.
+    breaks(&[], untold(40));
+}
+
+#[test]
 fn the_report_says_how_far_behind_the_players_were_and_when_they_were_back() {
     // The world halts from 3 to 6 s. The bot then gets nothing until 10 s, and moves twice.
     let report = breaks(&[], |story| {

@@ -128,6 +128,8 @@ pub struct Verdict {
     pub moves: Histogram,
     /// The bots that were shown the second of these ticks right after the first, and had not stalled.
     pub skips: BTreeMap<(Tick, Tick), Skippers>,
+    /// The fates of a tick for which their bots waited long, and from which Unix second until which they did.
+    pub late_fates: BTreeMap<(Tick, u64, u64), Skippers>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -208,9 +210,8 @@ impl Verdict {
         merge(&mut self.happenings, other.happenings, SecondTally::merge);
         self.reconnections.merge(&other.reconnections);
         self.moves.merge(&other.moves);
-        merge(&mut self.skips, other.skips, |all, more| {
-            *all = Skippers { count: all.count + more.count, ..more };
-        });
+        merge(&mut self.skips, other.skips, Skippers::merge);
+        merge(&mut self.late_fates, other.late_fates, Skippers::merge);
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -222,6 +223,12 @@ impl Verdict {
         fs::create_dir_all(path.parent().context("a file has a folder")?)?;
         fs::write(path, zstd::encode_all(&encode(self)[..], 3)?)
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl Skippers {
+    pub(super) fn merge(&mut self, other: Self) {
+        *self = Self { count: self.count + other.count, ..other };
     }
 }
 
