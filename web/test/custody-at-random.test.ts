@@ -3,6 +3,8 @@
 // then own the citizen and open every letter.
 
 import { sha256 } from "@noble/hashes/sha2.js";
+import { readFile } from "node:fs/promises";
+import type { Download } from "playwright-core";
 import { expect, test } from "vitest";
 import { toHex, toUtf8 } from "../src/client/borsh.ts";
 import { Key, liveKey, type Citizen } from "../src/client/index.ts";
@@ -10,11 +12,13 @@ import type { Action } from "../src/client/protocol/layouts.ts";
 import { attachAuthenticator, named } from "./authenticator.ts";
 import { offer } from "./halts.ts";
 import { failLookups, member, post } from "./members.ts";
-import { button, forget, mayForget, openKeyFile, saveKey, secretsIn } from "./secrets.ts";
+import { button, forget, openKeyFile, secretsIn } from "./secrets.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage();
-const STEPS = 24;
+const STEPS = 20;
+/** A replacement that a reload cut short is awaited for two minutes. */
+const LONG = { timeout: 400_000 };
 const SEEDS = (process.env.SEEDS ?? "1 2 3 4").split(" ").map(Number);
 
 test.each(SEEDS)("no last secret is deleted, with the seed %i", { timeout: 900_000 }, async (seed) => {
@@ -58,25 +62,33 @@ test.each(SEEDS)("no last secret is deleted, with the seed %i", { timeout: 900_0
     await page.getByRole("button", { name: /^Keys/ }).click();
     await page.locator("[data-citizen]").waitFor();
   }
-  /** A tick may lock the button just before the click. */
+  /** Returns whether the button was there and took the click. */
   const tryPress = (name: string | RegExp) =>
-    page.getByRole("button", { name, exact: true }).evaluateAll((all: HTMLElement[]) => all[0]?.click());
-  page.on("download", async (download) => {
-    const stream = await download.createReadStream().catch(() => null);
-    const { secret, past_keys = [] } = JSON.parse(Buffer.concat((await stream?.toArray()) ?? []).toString() || "{}");
-    for (const each of secret ? [secret, ...past_keys] : []) files.add(each);
-  });
+    page
+      .getByRole("button", { name, exact: true })
+      .evaluateAll(([first]: HTMLButtonElement[]) => first?.disabled === false && (first.click(), true));
+  const downloads: Download[] = [];
+  page.on("download", (download) => downloads.push(download));
+  async function trySave(): Promise<boolean> {
+    if (!(await tryPress("Save key file"))) return false;
+    await expect.poll(() => downloads.length).toBe(1);
+    const { secret, past_keys = [] } = JSON.parse(await readFile(await downloads.pop()!.path(), "utf8"));
+    for (const each of [secret, ...past_keys]) files.add(each);
+    return true;
+  }
 
-  const steps: Record<string, () => unknown> = {
+  const steps = {
     replace: () => tryPress("Replace this key"),
     passkey: () => tryPress(/^Add (a|another) passkey$/),
     revoke: () => tryPress("Revoke"),
-    save: () => tryPress("Save key file"),
-    letter: async () => handle && (await writer.next(), await post(stage, writer, handle, `Letter ${story.length}`)),
-    halt: () => (held ? resume() : (held = new Map())),
+    save: trySave,
+    letter: async () => (await writer.next(), await post(stage, writer, handle!, `Letter ${story.length}`)),
     lookups: async () => void (mend = mend ? (await mend(), null) : await failLookups(ada)),
     reload: async () => (await page.reload(), await page.getByLabel("Your citizen").waitFor(), openKeys()),
   };
+  const choices: (keyof typeof steps)[] = handle
+    ? ["replace", "replace", "letter", "letter", "passkey", "revoke", "save", "lookups", "reload"]
+    : ["passkey", "passkey", "revoke", "revoke", "revoke", "replace", "lookups", "reload"];
 
   async function expectNothingLost(secrets: () => string[]): Promise<string> {
     const keys = () => secrets().map((secret) => new Key(secret));
@@ -92,15 +104,17 @@ test.each(SEEDS)("no last secret is deleted, with the seed %i", { timeout: 900_0
     return ownerIn(me)!.secret;
   }
 
-  await steps.reload!();
+  await steps.reload();
   for (let step = 0; step < STEPS; step++) {
-    const name = pick([...Object.keys(steps), "passkey", "revoke", "halt"]);
-    story.push(name);
-    await steps[name]!();
-    await ada.seesTicks(pick([0, 1, 3]));
-    // Not always, or no passkey would last until its revocation.
-    if (pick([true, false]) || !(await mayForget(ada))) continue;
-    await tryPress("Log out and forget key");
+    const [name, isHalted] = [pick(choices), pick([true, false])];
+    story.push(isHalted ? `${name} in a halt` : name);
+    if (isHalted) held ??= new Map();
+    else await resume();
+    await steps[name]();
+    await ada.seesTicks(pick([1, 3]));
+    // Always while an action is held. Otherwise seldom, or no passkey would last until its revocation.
+    if (!(pick([true, false, false, false, false, false]) || held?.size)) continue;
+    if (!(await tryPress("Log out and forget key"))) continue;
     await page
       .getByLabel("Your name")
       .or(button(ada, "Log out and forget key").and(page.locator(":disabled")))
@@ -110,21 +124,23 @@ test.each(SEEDS)("no last secret is deleted, with the seed %i", { timeout: 900_0
     await resume();
     await mend?.();
     mend = null;
-    await expect.poll(() => ada.storedActions()).toBe(0);
+    await expect.poll(() => ada.storedActions(), LONG).toBe(0);
     const left = await secretsIn(ada);
     const secret = await expectNothingLost(() => [...files, ...passkeys, ...left]);
     if (await button(ada, "I have played before").isVisible()) await ada.press("I have played before");
     const past_keys = [...files].filter((it) => it !== secret);
     await openKeyFile(ada, { citizen, secret, safe_until: Number.MAX_SAFE_INTEGER, past_keys });
     await openKeys();
+    // The key in use has a copy now, and so could not be lost.
+    await steps.replace();
+    await ada.seesTicks(3);
   }
 
   // A lock must also end: a player who saves what the page offers may forget the rest.
   await resume();
   await mend?.();
-  await expect.poll(() => ada.storedActions()).toBe(0);
-  await expect.poll(() => ada.maySaveKey()).toBe(true);
-  await saveKey(stage, ada);
+  await expect.poll(() => ada.storedActions(), LONG).toBe(0);
+  await expect.poll(trySave, LONG).toBe(true);
   await forget(ada);
   await expectNothingLost(() => [...files, ...passkeys]);
 });

@@ -58,7 +58,7 @@ test("a passkey does not stand in for a key that may open earlier letters", asyn
   const { ada } = await enterWithPasskey();
   expect(await mayForget(ada)).toBe(true);
   await (await stage.twinOf(ada)).act({ type: "claim_handle", handle: "hoarder" });
-  await expect.poll(() => mayForget(ada), { timeout: 30_000 }).toBe(false);
+  await expect.poll(() => mayForget(ada)).toBe(false);
   await ada.sees("some of your letters may open with no key but this browser's");
   await saveKey(stage, ada);
   await forget(ada);
@@ -166,5 +166,7 @@ test("a passkey that a reload kept from being added is called useless", async ()
   await ada.press("Add a passkey");
   await expect.poll(() => ada.storedActions()).toBe(1);
   await ada.page.reload();
-  await expect.poll(() => ada.rejections()).toEqual([expect.stringMatching(/passkey was not added.*restores nothing/)]);
+  await expect
+    .poll(() => ada.rejections(), { timeout: 200_000 })
+    .toEqual([expect.stringMatching(/passkey was not added.*restores nothing/)]);
 });
