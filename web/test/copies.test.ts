@@ -14,7 +14,8 @@ beforeEach(() => {
   vi.stubGlobal("localStorage", { getItem: () => null });
   muted.clear();
   const hearing = { isMuted: (peer: number) => muted.has(peer) };
-  letters = new Letters({ saved: { citizen: ME }, hearing, store() {}, notify() {} } as unknown as Game);
+  const game = { saved: { citizen: ME }, hearing, deeds: { on() {} }, noteName() {}, store() {}, notify() {} };
+  letters = new Letters(game as unknown as Game);
   return () => void vi.unstubAllGlobals();
 });
 
