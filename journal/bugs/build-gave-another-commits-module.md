@@ -10,6 +10,9 @@
 
 **Cost.** A build with no change compiles the game again. COST2
 
+**What a tester then found.** A vendored package keeps its registry as its source, so an edit of it was still not built. Now all is cleaned that lies outside Cargo's own caches.
+A table `profile.release.package` in a Cargo configuration above the project changed the hash. Cargo cannot be told to leave such a file out, so the build refuses it by name.
+
 **Beside it.** `rust = "1.96"` installed a compiler at every build and then refused it. It is now refused at once. An empty `XDG_CACHE_HOME` meant the current folder, where a `rustc` might lie, and is now ignored.
 
 **Tests.** `crates/kit/tests/builds.rs`. The three on stale modules were seen failing without the fix. That of the pin was not run without it, since it would install a compiler.

@@ -23,7 +23,7 @@ The stack is the largest `frame * 98,304 / weight`, and one frame more. Wasmtime
 | The worst of the earlier test of large frames | 1.8 MB |
 | The tester's | 3.3 MB |
 
-**Cost.** One more added function to compile. A module that needs over 1 MiB is compiled twice, since Wasmtime fixes the stack before compiling. A thread with less than the need maps a stack for each call.
+**Cost.** One more added function to compile. Wasmtime fixes the stack with its engine, so the code of a module that needs over 1 MiB is copied to a second one. At first it was compiled again, and a tester measured 33 s for 16. A thread with less than the need maps a stack for each call.
 Ordinary modules gain: they asked for 3.25 MiB, so the gateway's threads of 2 MiB mapped and unmapped a stack for each description. They now ask for 1.25 MiB.
 
 **Test.** `frames_that_are_far_larger_than_their_weight_still_meet_the_limit_on_depth`. It was seen failing without the fix, with "call stack exhausted".

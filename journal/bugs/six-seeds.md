@@ -5,7 +5,7 @@ A single seed may pass by luck when any timing changes, so each test in `crates/
 
 | Seed | Failed with so many seeds of 10 | What failed | Cause | Now |
 | --- | --- | --- | --- | --- |
-| 8200425 | 8 | The world nearly stands still for 65 s | One witness lost its log, so the quorum needs one of four disks that take 1.3 s. | [shorter, but open](#seed-8200425) |
+| 8200425 | 8 | The world nearly stands still for 65 s | One witness lost its log, so the quorum needs one of four disks that take 1.3 s. | [fixed](#seed-8200425) |
 | 8200953 | 10 | The world never resumes | Two of four logs are lost, and a third is a leaver's, which was not counted. So the draft claimed a risk that careful operators refuse. | [fixed](#seed-8200953) |
 | 1128177334 | 9 | Half of the players are 34 ticks behind, 10 s after a halt | In the notice of a growth from four to nine, clients tried the five newcomers in a row, 2 s apart. | [fixed](#seeds-1128177334-and-8201089) |
 | 8201089 | 4 | Players are 7 ticks behind, 11 s after a halt | Three players of 400 stayed at a busy gateway, since both witnesses that they pinged were a little slow. | [rarer, but open](#seeds-1128177334-and-8201089) |
@@ -31,8 +31,7 @@ The lost witness now signs 0.04 s after its allowance, and not 47 s. Of the next
 
 **Cost.** Longer deadlines, only while the quorum needs a slow disk.
 
-**What is left.** A witness that has just started reports a sync of 0 until its first write, so one term still fails. And the engine syncs each vote by itself, so on such a disk a term's first view needs over 6 s to become final.
-A timed sync at each start would mend the first, and was not built. `the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second` is expected to fail.
+The rest went when [the engine stopped waiting for its syncs](../votes-wait-for-the-disk.md). `the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second` had been expected to fail, and now passes with all its 20 seeds.
 
 ## Seed 8200953
 

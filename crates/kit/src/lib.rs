@@ -3,6 +3,7 @@
 //! [`Project`] builds a module, with the same bytes wherever it is built. [`TestWorld`] plays that
 //! module in unit tests. `docs/your-own-game.md` is the guide.
 
+mod cargo_home;
 mod compiler;
 mod project;
 mod test_world;

@@ -3,10 +3,10 @@
 //! The compiler is pinned by the package, and its dependencies by the lock file. The flags and the
 //! profile are fixed here, and every folder that a panic could name is given a name of its own.
 //!
-//! Packages on this machine are compiled anew for every build. Cargo judges them by their files' times,
+//! Packages that can be edited are compiled anew for every build. Cargo judges them by their files' times,
 //! and writes all libraries of one name to one file, so what it calls fresh may be other rules.
 
-use crate::{TARGET, compiler::Compiler, output};
+use crate::{TARGET, cargo_home, compiler::Compiler, output};
 use serde::Deserialize;
 use std::{
     collections::BTreeSet,
@@ -125,11 +125,17 @@ impl Project {
 
     fn build_target(&self, name: &str, target: &str) -> io::Result<PathBuf> {
         let folder = &self.metadata.target_directory;
+        let is_fixed = |key: &str| PROFILE.iter().any(|it| it.split('=').next() == Some(key));
+        cargo_home::refuse_outer_profiles(&self.metadata.workspace_root, is_fixed)?;
         fs::create_dir_all(folder)?;
         // Cargo's own lock ends with each command, and another build would then replace the module.
         let lock = fs::File::create(folder.join("modules.lock"))?;
         lock.lock()?;
-        let local = self.metadata.packages.iter().filter(|package| package.source.is_none());
+        let local = self
+            .metadata
+            .packages
+            .iter()
+            .filter(|it| it.source.is_none() || !cargo_home::is_fetched(it.folder()));
         let local = local.map(|package| format!("--package={}", package.name));
         output(self.cargo("clean")?.arg("--quiet").args(local))?;
         let mut cargo = self.cargo("rustc")?;

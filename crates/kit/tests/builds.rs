@@ -51,7 +51,7 @@ impl Studio {
     }
 
     fn path(&self, file: &str) -> PathBuf {
-        self.0.path().join(file)
+        self.0.path().join("studio").join(file)
     }
 
     #[track_caller]
@@ -99,4 +99,32 @@ fn a_compiler_that_is_pinned_by_two_numbers_is_refused_before_anything_is_instal
     studio.write_manifest("orchard", "0.1.0", "1.96");
     let error = Project::open(&studio.path("orchard")).err().unwrap().to_string();
     assert!(error.contains("pins no compiler by all three numbers"), "{error}");
+}
+
+#[test]
+fn an_edit_of_a_vendored_package_is_built() {
+    let studio = Studio::new();
+    let sources = "source.crates-io.replace-with = 'own'\nsource.own.directory = 'vendor'";
+    studio.write(".cargo/config.toml", sources);
+    studio.write("vendor/sayings/Cargo.toml", "package = { name = 'sayings', version = '1.0.0' }");
+    studio.write("vendor/sayings/.cargo-checksum.json", r#"{"files": {}}"#);
+    let manifest = fs::read_to_string(studio.path("orchard/Cargo.toml")).unwrap();
+    studio.write(
+        "orchard/Cargo.toml",
+        &manifest.replace(".path = '../words'", " = { package = 'sayings', version = '1' }"),
+    );
+    for words in ["in summer", "in winter"] {
+        studio.write("vendor/sayings/src/lib.rs", &format!("pub const WORDS: &str = {words:?};"));
+        studio.assert_builds("orchard", words);
+    }
+}
+
+#[test]
+fn a_setting_outside_the_project_that_would_change_the_module_is_refused() {
+    let studio = Studio::new();
+    studio.write("../.cargo/config.toml", "profile.release.debug = true");
+    studio.assert_builds("orchard", "orchard 0.1.0");
+    studio.write("../.cargo/config.toml", "profile.release.package.'*'.opt-level = 2");
+    let error = Project::open(&studio.path("orchard")).unwrap().build().unwrap_err().to_string();
+    assert!(error.contains("config.toml: `profile.release.package` would give"), "{error}");
 }

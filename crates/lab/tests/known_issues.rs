@@ -354,7 +354,6 @@ fn assert_no_seed_fails_with(words: &str, name: &str, seed_count: u64) {
 }
 
 #[test]
-#[should_panic(expected = "a seed fails with Recovery")]
 fn the_world_keeps_moving_if_its_quorum_needs_a_disk_that_takes_over_a_second() {
     assert_no_seed_fails_with("Recovery", "seed-8200425", 20);
 }

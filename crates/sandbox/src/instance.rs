@@ -96,14 +96,14 @@ fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
 impl Compiled {
     pub fn new(valid: &Valid) -> wasmtime::Result<Self> {
         let (wasm, mut stack_bytes) = (rewrite::rewrite(valid)?, stack::USUAL_BYTES);
+        let mut code = crate::shared::compile(&engine(stack_bytes)?, &wasm)?;
         let module = loop {
-            let engine = engine(stack_bytes)?;
-            let module = crate::shared::compile(&engine, &wasm)?;
-            let module = imports::linker(&engine)?.instantiate_pre(&module)?;
+            let module = imports::linker(code.engine())?.instantiate_pre(&code)?;
             match stack::needed_bytes(valid, &module, stack_bytes)? {
                 needed if needed > stack_bytes => stack_bytes = needed,
                 _ => break module,
             }
+            code = crate::shared::copy_to(&engine(stack_bytes)?, &code)?;
         };
         let Instance { store, memory, .. } = *Instance::new(&module)?;
         let image = Image::new(memory.data(&store).to_vec());

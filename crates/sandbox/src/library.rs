@@ -37,11 +37,6 @@ impl Library {
     pub fn failure_of(&self, name: ModuleName) -> Option<&str> {
         Entry::of(name).failure()
     }
-
-    /// Why this module cannot be the rules of `version`. `None` also while it is not compiled.
-    pub fn flaw_of(&self, name: ModuleName, version: u32) -> Option<Invalid> {
-        Entry::of(name).get()?.and_then(|module| module.check_fit(&self.game, version)).err()
-    }
 }
 
 impl Module {

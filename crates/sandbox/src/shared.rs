@@ -37,6 +37,13 @@ pub fn compile(engine: &Engine, wasm: &[u8]) -> wasmtime::Result<Module> {
     }
 }
 
+/// The same code, for an engine with another stack.
+#[allow(unsafe_code)]
+pub fn copy_to(engine: &Engine, module: &Module) -> wasmtime::Result<Module> {
+    // SAFETY: these are the bytes that Wasmtime has just made.
+    unsafe { Module::deserialize(engine, module.serialize()?) }
+}
+
 /// A file is a hash, and the code that has it. One that is damaged or of another Wasmtime is written again.
 fn compile_in(folder: &Path, engine: &Engine, wasm: &[u8]) -> wasmtime::Result<Module> {
     let path = folder.join(page_hash(wasm).to_string());

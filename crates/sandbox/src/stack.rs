@@ -8,7 +8,7 @@
 use crate::{costs, imports::Host, rewrite, validate::Valid};
 use wasmtime::{InstancePre, Store, Trap, TypedFunc};
 
-/// A module that needs more is compiled twice. Hollowmere's needs a sixth, and any thread has this much.
+/// Is tried first. Hollowmere's module needs a sixth, and any thread has this much.
 pub const USUAL_BYTES: usize = 1 << 20;
 /// For the engine's own frames below and above the module's, the ledger's among them.
 const ENGINE_BYTES: usize = 256 << 10;
