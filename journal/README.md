@@ -14,6 +14,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [spectators](spectators.md) | How do those who only watch cost the players nothing? |
 | [uplink](uplink.md) | How do votes go before players in a plain queue, when nobody knows the link's rate? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
+| [votes wait for the disk](votes-wait-for-the-disk.md) | How does one slow disk build up no queue in the engine? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
 | [starving](starving.md) | How does a witness get what cheats keep from it, when half of those who claim it lie? |
@@ -165,6 +166,10 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [relay feed](relay-feed.md) | How does a machine without the state serve a witness's players? |
 | [record night](record-night.md) | Does the target hold, with relays, spectators, failures and cheats? |
 | [falling behind](falling-behind.md) | Why does a witness on a busy host stay behind after a short queue? |
+| [sweeps](sweeps.md) | How does the cost of old ticks grow with the ticks wanted, and not with the players? |
+| [fates without ticks](fates-without-ticks.md) | How does a player learn a fate on a full link, or in line? |
+| [held folders](held-folders.md) | How does no file land beneath a mount point, however short the disk's absence? |
+| [last secrets](last-secrets.md) | When may a client delete a secret? |
 | [relay uplink](relay-uplink.md) | What keeps a relay's feed going when its players fill its link? |
 | [relay trials](relay-trials.md) | How does the lab judge relays, and what do they bear? |
 | [follower links](follower-links.md) | How does a far follower keep up, and a witness hide behind one? |
@@ -555,3 +560,45 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
 | [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | fixed |
+| [a cut off witnesss relay said all is well](bugs/a-cut-off-witnesss-relay-said-all-is-well.md) | the relay of a cut-off witness said that all is well | fixed |
+| [a relay passed on its followers no](bugs/a-relay-passed-on-its-followers-no.md) | a relay passed on its follower's "I lack it" | fixed |
+| [a relay replayed an outage](bugs/a-relay-replayed-an-outage.md) | a relay replayed an outage tick by tick | fixed |
+| [a search lost its progress](bugs/a-search-lost-its-progress.md) | a search of skipped ticks lost its progress with each move | fixed |
+| [a skip without surroundings](bugs/a-skip-without-surroundings.md) | a relay sent skips without surroundings | fixed |
+| [abandoned lookups cut a relay off](bugs/abandoned-lookups-cut-a-relay-off.md) | abandoned lookups cut a relay off from its witness | fixed |
+| [abort at a stop](bugs/abort-at-a-stop.md) | a stop soon after a start aborted the witness | fixed |
+| [build gave another commits module](bugs/build-gave-another-commits-module.md) | `hollowmere build` gave another commit's module, or another game's | fixed |
+| [call off removes guardians](bugs/call-off-removes-guardians.md) | "Call the change off" removed the guardians | fixed |
+| [cancellation stops a revocation](bugs/cancellation-stops-a-revocation.md) | `cancel_recovery` kept a revocation from being signed anew | fixed |
+| [deep recursion overflowed the native stack](bugs/deep-recursion-overflowed-the-native-stack.md) | a valid module overflowed the native stack, and stopped every witness for good | fixed |
+| [failed clearing keeps stakes](bugs/failed-clearing-keeps-stakes.md) | a failed clearing destroyed its traders' stakes | fixed |
+| [fates crawled behind a relay](bugs/fates-crawled-behind-a-relay.md) | fates crawled behind a relay | fixed |
+| [headroom took a third of the cap](bugs/headroom-took-a-third-of-the-cap.md) | the lanes' headroom took a third of a tight cap | fixed |
+| [hung disks were all well](bugs/hung-disks-were-all-well.md) | a disk that hung or was away was "all is well" | fixed |
+| [migration begins at anothers place](bugs/migration-begins-at-anothers-place.md) | a migration began where an earlier one was cut off | fixed |
+| [module that refuses the world](bugs/module-that-refuses-the-world.md) | a module that refused the world's parameters could come into force | fixed |
+| [mute lists leak](bugs/mute-lists-leak.md) | muted citizens showed after a reload, in other tabs and to spectators | fixed |
+| [named pages one by one](bugs/named-pages-one-by-one.md) | a stream that named many busy pages never kept up at a relay | fixed |
+| [no fate on a full link](bugs/no-fate-on-a-full-link.md) | on a full link or in line, a returning player got no tick and no fate | fixed |
+| [old backup drops a key](bugs/old-backup-drops-a-key.md) | a restored citizen file could drop a key that opens letters | fixed |
+| [one share for a carrier behind a relay](bugs/one-share-for-a-carrier-behind-a-relay.md) | behind a relay, all players at one address had one share | fixed |
+| [page drops letters](bugs/page-drops-letters.md) | the page dropped its copies of read and sent letters | fixed |
+| [page forgets the last key](bugs/page-forgets-the-last-key.md) | the page forgot a citizen's last key | fixed |
+| [passkey never read back](bugs/passkey-never-read-back.md) | a passkey that restored nothing was called saved | fixed |
+| [recover leads away from its key](bugs/recover-leads-away-from-its-key.md) | `recover` sent a player away from the approved key | fixed |
+| [recovery ends in silence](bugs/recovery-ends-in-silence.md) | a recovery ended in silence | fixed |
+| [rehearsal repeats a migrations first tick](bugs/rehearsal-repeats-a-migrations-first-tick.md) | `try-module` reported no bug for a migration that fails | fixed |
+| [replaced key loses letters](bugs/replaced-key-loses-letters.md) | the page's "Replace this key" destroyed letters | fixed |
+| [revoked bot walks for ever](bugs/revoked-bot-walks-for-ever.md) | a bot whose key was revoked walked for ever | fixed |
+| [second key crowds out recovery](bugs/second-key-crowds-out-recovery.md) | a second key could block its owner's verbs of recovery | fixed |
+| [sets lost in json](bugs/sets-lost-in-json.md) | `social.hidden` did not survive JSON | fixed |
+| [slow disk in a bare quorum](bugs/slow-disk-in-a-bare-quorum.md) | one somewhat slow disk stopped a bare quorum | fixed |
+| [small faults of the page](bugs/small-faults-of-the-page.md) | small faults of the page | fixed |
+| [social deeds before the wait](bugs/social-deeds-before-the-wait.md) | deeds that name a handle failed in a halt, and letters with a fast clock | fixed |
+| [the checker passed late fates](bugs/the-checker-passed-late-fates.md) | the checker passed fates that took minutes | fixed |
+| [timers cannot grow memory](bugs/timers-cannot-grow-memory.md) | `wake` and `migrate` could never grow their memory | fixed |
+| [true disk refused after a reboot](bugs/true-disk-refused-after-a-reboot.md) | a true disk was refused after a reboot | fixed |
+| [upgrade on a stale pledge](bugs/upgrade-on-a-stale-pledge.md) | an upgrade began without seats that had gone back | fixed |
+| [upload calls an amendment off](bugs/upload-calls-an-amendment-off.md) | `amend` hid that a vote can call an adopted amendment off | fixed |
+| [uploads passed a relay](bugs/uploads-passed-a-relay.md) | strangers' uploads passed a relay, and filled its witness's link | fixed |
+| [votes on a hidden log](bugs/votes-on-a-hidden-log.md) | a witness voted on a hidden log | fixed |
