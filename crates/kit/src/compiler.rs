@@ -1,6 +1,6 @@
 //! Finds the release of Rust that a project pins, and installs it if this machine lacks it.
 
-use crate::{TARGET, output};
+use crate::{TARGET, cache_folder, output};
 use std::{
     env, fs, io,
     path::{Path, PathBuf},
@@ -16,10 +16,7 @@ pub struct Compiler {
 
 impl Compiler {
     pub fn get(version: &str) -> io::Result<Self> {
-        let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-        let cache =
-            cache.filter(|it| it.is_absolute()).or_else(|| Some(env::home_dir()?.join(".cache")));
-        let cache = cache.ok_or(io::Error::other("HOME is not set"))?.join("hollowmere");
+        let cache = cache_folder().ok_or(io::Error::other("HOME is not set"))?.join("hollowmere");
         fs::create_dir_all(&cache)?;
         // Tests run side by side, and none may find half a compiler.
         let lock = fs::File::create(cache.join("lock"))?;

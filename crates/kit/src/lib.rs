@@ -11,11 +11,18 @@ pub use project::Project;
 pub use test_world::{Fault, Request, TestWorld};
 
 use std::{
-    io,
+    env, io,
+    path::PathBuf,
     process::{Command, Stdio},
 };
 
 const TARGET: &str = "wasm32-unknown-unknown";
+
+/// Where this user's programs keep what they can make again. `None` for a user without a home.
+pub fn cache_folder() -> Option<PathBuf> {
+    let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    named.or_else(|| Some(env::home_dir()?.join(".cache")))
+}
 
 /// The command's standard output. Its errors and its progress go to ours.
 fn output(command: &mut Command) -> io::Result<String> {

@@ -75,9 +75,11 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
 
     let open_export = |folder| Export::open(folder, &founding, library.into());
     let export = args.export.as_deref().map(open_export).transpose()?;
-    for gap in export.iter().flat_map(Export::gaps) {
+    for (table, gap) in export.iter().flat_map(Export::gaps) {
         let (first, last) = (gap.start(), gap.end());
-        println!("The export lacks the ticks {first} to {last}, and they are not written again.");
+        println!(
+            "The table `{table}` lacks the ticks {first} to {last}, and they are not written again."
+        );
     }
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
     fs::create_dir_all(&work).with_context(|| format!("cannot make {}", work.display()))?;
@@ -219,8 +221,7 @@ fn refuse_others_in(replayed: &Path, args: &Args) -> anyhow::Result<()> {
 
 /// Only the very same command resumes: a replay vouches for its source too.
 fn default_work(founding: &Founding, args: &Args) -> PathBuf {
-    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
+    let cache = hollowmere_kit::cache_folder();
     let here = env::current_dir().unwrap_or_default().display().to_string();
     let export = args.export.as_ref().map(|folder| folder.display().to_string());
     let command = (founding.id(), here, &args.from, args.to, export);

@@ -63,9 +63,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let founding = files::read_founding(&config.founding)?;
     let version = candidate.version_in(&founding, args.rules_version)?;
-    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let cache = args.work.or(cache).or_else(|| Some(env::home_dir()?.join(".cache")));
-    let cache = cache.unwrap_or_else(env::temp_dir);
+    let cache = args.work.or_else(hollowmere_kit::cache_folder).unwrap_or_else(env::temp_dir);
     let work = fs::create_dir_all(&cache)
         .and_then(|()| tempfile::Builder::new().prefix("hollowmere-try-").tempdir_in(&cache))
         .with_context(|| format!("cannot write to {}; pass --work", cache.display()))?;

@@ -72,6 +72,32 @@ fn no_row_is_repeated_after_a_kill_that_let_only_some_of_the_newest_files_grow()
     case.expect("replay --from whole --export out --follow", false, "needs a witness's or a");
 }
 
+/// A copy of a running export reads one table after the other.
+#[test]
+fn an_export_that_goes_on_from_a_copy_fills_the_tables_that_were_copied_first() {
+    let case = Case::new(None);
+    case.expect("replay --from whole --export once", true, "Replayed 20");
+    for (table, to) in [("actions", 3), ("entities", 7)] {
+        case.expect(&format!("replay --from whole --to {to} --export {table}"), true, "Replayed");
+    }
+    for to in [10, 12] {
+        case.expect(&format!("replay --from whole --to {to} --work kept --export out"), true, "");
+    }
+    for table in ["actions", "entities"] {
+        let [early, copy] = [table, "out"].map(|it| case.folder.path().join(it).join(table));
+        fs::remove_dir_all(&copy).unwrap();
+        fs::rename(early, copy).unwrap();
+    }
+    case.expect("replay --from whole --work kept --export out", false, "out lacks tick 4");
+    for to in [5, 11, 15, 20] {
+        case.expect(&format!("replay --from whole --to {to} --export out"), true, "Replayed");
+    }
+    assert_eq!(tables(&case, "out"), tables(&case, "once"));
+
+    fs::remove_dir_all(case.folder.path().join("out/actions")).unwrap();
+    case.expect("replay --from whole --export out", true, "`actions` lacks the ticks 0 to 20");
+}
+
 #[test]
 fn an_export_ends_before_the_first_bad_tick() {
     for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {

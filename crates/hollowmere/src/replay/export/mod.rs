@@ -1,7 +1,7 @@
 //! Writes replayed ticks as Parquet tables. `docs/reference/export.md` describes them.
 //!
-//! The three tables are cut into files at the same ticks, and the file of `ticks` is the last to get its name. So that
-//! table says how far the export has come, and a later run goes on from there. No file is ever removed, and the
+//! The three tables' files end at the same ticks, and the file of `ticks` is the last to get its name. So a later run
+//! goes on after that table, unless another is shorter, as in a copy of a running export. No file is ever removed, and the
 //! only ones that are replaced are this run's newest, and those that a kill left without their file of `ticks`.
 
 mod table;
@@ -52,6 +52,9 @@ const ENTITIES: &str = "message entities {
 const FILE_ROWS: usize = 4_000_000;
 const FIRST_IDS_AT_ONCE: usize = 100_000;
 
+/// A table's name, and ticks that it lacks.
+type Gap = (&'static str, RangeInclusive<Tick>);
+
 pub struct Export {
     folder: PathBuf,
     _lock: File,
@@ -60,7 +63,7 @@ pub struct Export {
     ticks: Table,
     actions: Table,
     entities: Table,
-    gaps: Vec<RangeInclusive<Tick>>,
+    gaps: Vec<Gap>,
     /// The ticks of the files that are being written are `first..next`. Those before `unpublished` are readable.
     first: Tick,
     unpublished: Tick,
@@ -76,14 +79,14 @@ impl Export {
         founding: &Arc<Founding>,
         rulebook: Rulebook<'static>,
     ) -> anyhow::Result<Self> {
-        let ticks = Table::open(folder.join("ticks"), TICKS)?;
+        let mut ticks = Table::open(folder.join("ticks"), TICKS)?;
         let lock = File::open(&ticks.folder)?;
         ensure!(lock.try_lock().is_ok(), "another replay exports to {}", folder.display());
         let mut actions = Table::open(folder.join("actions"), ACTIONS)?;
         let mut entities = Table::open(folder.join("entities"), ENTITIES)?;
         let firsts = [ticks.firsts()?, actions.firsts()?, entities.firsts()?];
         claim(folder, founding, firsts.iter().all(Vec::is_empty))?;
-        let (next, gaps) = extent(&ticks, &firsts[0])?;
+        let (next, mut gaps) = extent(&ticks, &firsts[0])?;
         for (table, firsts) in [&ticks, &actions, &entities].into_iter().zip(&firsts) {
             if let Some(&stray) = firsts.iter().find(|&&first| first > next) {
                 bail!(
@@ -96,6 +99,11 @@ impl Export {
         }
         actions.go_on_at(next, &firsts[1])?;
         entities.go_on_at(next, &firsts[2])?;
+        for (name, firsts) in ["actions", "entities"].into_iter().zip(&firsts[1..]) {
+            gaps.extend((firsts.is_empty() && next > Tick(0)).then(|| (name, Tick(0)..=next - 1)));
+        }
+        ticks.start = next;
+        let next = actions.start.min(entities.start);
         Ok(Self {
             folder: folder.into(),
             _lock: lock,
@@ -119,7 +127,7 @@ impl Export {
     }
 
     /// The ticks of files that were moved away. They are not written again.
-    pub fn gaps(&self) -> &[RangeInclusive<Tick>] {
+    pub fn gaps(&self) -> &[Gap] {
         &self.gaps
     }
 
@@ -166,8 +174,8 @@ impl Export {
         if self.first == self.next || self.is_broken {
             return Ok(());
         }
-        let first = self.first;
-        let published = self.tables().into_iter().try_for_each(|table| table.publish(first));
+        let (first, last) = (self.first, self.next - 1);
+        let published = self.tables().into_iter().try_for_each(|table| table.publish(first, last));
         self.note(published)?;
         self.unpublished = self.next;
         if are_final {
@@ -287,14 +295,14 @@ fn claim(folder: &Path, founding: &Founding, is_empty: bool) -> anyhow::Result<(
 }
 
 /// The tick after the last one in these files of `ticks`, and the ticks that lack before it.
-fn extent(ticks: &Table, firsts: &[Tick]) -> anyhow::Result<(Tick, Vec<RangeInclusive<Tick>>)> {
+fn extent(ticks: &Table, firsts: &[Tick]) -> anyhow::Result<(Tick, Vec<Gap>)> {
     let (mut next, mut gaps) = (Tick(0), Vec::new());
     for &first in firsts {
         let path = ticks.path(first);
         let count = ticks.metadata(first)?.file_metadata().num_rows();
         ensure!(count > 0, "{} has no tick", path.display());
         ensure!(first >= next, "{} repeats ticks of the file before it", path.display());
-        gaps.extend((first > next).then(|| next..=first - 1));
+        gaps.extend((first > next).then(|| ("ticks", next..=first - 1)));
         next = first.saturating_add(count.cast_unsigned());
     }
     Ok((next, gaps))

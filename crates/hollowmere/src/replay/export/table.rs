@@ -8,7 +8,7 @@ use parquet::{
     column::writer::{ColumnWriter, ColumnWriterImpl},
     data_type::{ByteArray, DataType},
     file::{
-        metadata::ParquetMetaData,
+        metadata::{KeyValue, ParquetMetaData},
         properties::WriterProperties,
         reader::{FileReader, SerializedFileReader},
         statistics::Statistics,
@@ -23,6 +23,8 @@ use std::{
 
 /// Readers pass over a file whose name begins with a dot.
 const UNFINISHED: &str = ".unfinished";
+/// In each file's metadata, since its last ticks may have no rows. Release 0.2.0 wrote none.
+const LAST_TICK: &str = "hollowmere.last_tick";
 const GROUP_ROWS: usize = 100_000;
 
 pub enum Cell {
@@ -36,8 +38,10 @@ pub struct Table {
     schema: &'static str,
     rows: Vec<Vec<Cell>>,
     writer: Option<SerializedFileWriter<File>>,
-    /// How many of `rows` the file of that name has, if there is one yet.
-    published_count: Option<usize>,
+    /// The last tick of the file of that name, if there is one yet.
+    published: Option<Tick>,
+    /// Earlier ticks are in the files of earlier runs.
+    pub start: Tick,
     /// The rows of earlier ticks are in earlier files.
     first_new: Tick,
 }
@@ -50,7 +54,8 @@ impl Table {
             schema,
             rows: Vec::new(),
             writer: None,
-            published_count: None,
+            published: None,
+            start: Tick(0),
             first_new: Tick(0),
         })
     }
@@ -77,8 +82,12 @@ impl Table {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// A kill can leave this table's last file with ticks from `next` on. Their rows will be passed over.
+    /// `next` is the first tick that `ticks` lacks. A copy of a running export can have this table end
+    /// earlier, so it goes on from there. A kill can leave it with later ticks, whose rows will be passed over.
     pub fn go_on_at(&mut self, next: Tick, firsts: &[Tick]) -> anyhow::Result<()> {
+        let newest = firsts.last().filter(|&&first| first < next);
+        let last = newest.map(|&first| self.last_tick_of(first)).transpose()?.flatten();
+        self.start = last.map_or(next, |last| last.saturating_add(1).min(next));
         for &first in firsts.iter().rev().filter(|&&first| first < next) {
             let about = self.metadata(first)?;
             let ticks = about.row_groups().last().and_then(|group| group.columns().first());
@@ -91,9 +100,15 @@ impl Table {
         Ok(())
     }
 
+    fn last_tick_of(&self, first: Tick) -> anyhow::Result<Option<Tick>> {
+        let about = self.metadata(first)?;
+        let mut entries = about.file_metadata().key_value_metadata().into_iter().flatten();
+        Ok(entries.find(|it| it.key == LAST_TICK).and_then(|it| it.value.as_ref()?.parse().ok()))
+    }
+
     /// Each row has a cell for each column of the schema, of which the first is this tick.
     pub fn extend(&mut self, tick: Tick, rows: Vec<Vec<Cell>>) -> anyhow::Result<()> {
-        if tick >= self.first_new {
+        if tick >= self.first_new.max(self.start) {
             self.rows.extend(rows);
         }
         if self.rows.len() >= GROUP_ROWS {
@@ -108,21 +123,23 @@ impl Table {
         self.writer.is_none()
     }
 
-    /// Makes all rows readable in the file whose first tick is `first`.
-    pub fn publish(&mut self, first: Tick) -> anyhow::Result<()> {
-        if self.can_grow() && self.published_count == Some(self.rows.len()) {
+    /// Makes all rows readable in one file, for those of these ticks that no earlier run has written.
+    pub fn publish(&mut self, first: Tick, last: Tick) -> anyhow::Result<()> {
+        if last < self.start || self.published == Some(last) {
             return Ok(());
         }
-        self.write_group()?.into_inner()?.sync_all()?;
-        fs::rename(self.folder.join(UNFINISHED), self.path(first))?;
+        let mut writer = self.write_group()?;
+        writer.append_key_value_metadata(KeyValue::new(LAST_TICK.into(), last.to_string()));
+        writer.into_inner()?.sync_all()?;
+        fs::rename(self.folder.join(UNFINISHED), self.path(first.max(self.start)))?;
         File::open(&self.folder)?.sync_all()?;
-        self.published_count = Some(self.rows.len());
+        self.published = Some(last);
         Ok(())
     }
 
     /// Later rows go into another file. This one has been published.
     pub fn end_file(&mut self) {
-        (self.rows, self.published_count) = (Vec::new(), None);
+        (self.rows, self.published) = (Vec::new(), None);
     }
 
     fn write_group(&mut self) -> anyhow::Result<SerializedFileWriter<File>> {
