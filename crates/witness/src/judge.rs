@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | a certificate in the state folder or the archive | that the true log came so far, unless a lost witness only followed that tick |
 //! | the tick beside the key, or in the mark | that the key has attested so far |
-//! | a tag that one folder has and another lacks | that the second is not the one that was last used |
+//! | a tag that one folder has and another lacks | that the second is not the one that was last used, unless the key has moved on from that tag |
 //! | an error | nothing, not even an absence |
 
 #[cfg(test)]
@@ -125,7 +125,9 @@ impl Evidence {
                 (true, false, true) => _ = verdict.untagged.insert(source),
                 _ => _ = verdict.missing.insert(source),
             }
-            later_tags.extend(tags);
+            // A folder from a backup has a tag that the key has left behind, and so have the true folders.
+            let is_past = |tag| matches!(self.key_tag, Reading::Found(own) if is_after(own, tag));
+            later_tags.extend(tags.iter().filter(|&&tag| !is_past(tag)));
         }
         verdict.awaited = Some(awaited).filter(|&tick| tick > self.come_to);
         verdict.unread.extend(self.is_shown_unread.then_some(Source::Shown));
@@ -151,8 +153,22 @@ impl Evidence {
         if !missing.is_empty() || !untagged.is_empty() || shared.is_some_and(has_all) {
             return None;
         }
-        Some(of_key.filter(|_| !self.is_settled).or(shared).unwrap_or_else(draw))
+        let new = || {
+            let random = draw();
+            of_key.map_or(random, |last| successor(last, random))
+        };
+        Some(of_key.filter(|_| !self.is_settled).or(shared).unwrap_or_else(new))
     }
+}
+
+/// A tag's upper half counts a key's changes of folders, from a random start. Its lower half is random.
+fn successor(tag: u64, random: u64) -> u64 {
+    (tag >> 32).wrapping_add(1) << 32 | random & u64::from(u32::MAX)
+}
+
+/// Two unrelated tags pass for that once in four million times.
+fn is_after(tag: u64, earlier: u64) -> bool {
+    (1..=1024).contains(&((tag >> 32) as u32).wrapping_sub((earlier >> 32) as u32))
 }
 
 impl Verdict {

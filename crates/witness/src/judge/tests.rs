@@ -185,3 +185,17 @@ fn a_stranger_gets_a_tag_only_by_the_operators_word_or_the_worlds_moving_on() {
         }
     }
 }
+
+#[test]
+fn a_tag_that_only_the_state_has_tells_against_the_archive_unless_the_key_has_left_it_behind() {
+    let start = Start { key: True, log: True, state: True, archive: True };
+    let settled = Evidence { is_settled: true, ..Start { archive: Empty, ..start }.evidence() };
+    let next = settled.tag_for_all(|| u64::MAX).unwrap();
+    for (of_state, of_others, is_held_up) in [(TAG, next, false), (next, TAG, true)] {
+        let mut evidence = Evidence { key_tag: Reading::Found(of_others), ..start.evidence() };
+        evidence.log_tags = [of_others].into();
+        evidence.archive.stamp.as_mut().unwrap().tags = [of_others].into();
+        evidence.state.stamp.as_mut().unwrap().tags = [of_state].into();
+        assert_eq!(evidence.judge().holds_up_vouches(), is_held_up);
+    }
+}
