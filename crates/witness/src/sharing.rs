@@ -15,7 +15,7 @@ use hollowmere_history::fragments::{Seat, SharingStatus, View, rules::Limits};
 use hollowmere_host::Leisure;
 use hollowmere_protocol::{
     Action, CheckedAction, Tick, Upgrade, WitnessId,
-    keys::SecretKey,
+    keys::{PublicKey, SecretKey},
     pledge::{Pledge, Terms, Vote},
 };
 use hollowmere_state::{Threads, World};
@@ -110,6 +110,10 @@ impl Sharer<'_> {
 }
 
 impl Seat for Sharer<'_> {
+    fn key(&self) -> PublicKey {
+        self.key.public()
+    }
+
     fn view(&self) -> Option<View> {
         let (has_lease, recent) = (self.handle.has_lease(), self.handle.recent());
         let (tick, world) = recent.newest().map(|it| (it.certified.tick(), &it.world))?;

@@ -34,6 +34,7 @@ const AGAIN_TICKS: u64 = 12;
 
 /// What the keeper needs of its witness.
 pub trait Seat: Send + Sync {
+    fn key(&self) -> PublicKey;
     /// The newest certified state. `None` without one, and until the world has chosen to share.
     fn view(&self) -> Option<View>;
     /// The tick of that state, whatever the world has chosen, or 0 without one.
@@ -150,7 +151,7 @@ impl Keeper<'_> {
     async fn note_full_archive(&self) -> Infallible {
         let Shared { tasks, config, .. } = self.shared;
         loop {
-            let is_noted = self.fragments.shelf.note_full_archive().await.is_some();
+            let is_noted = self.fragments.shelf.note_full_archive(self.seat.key()).await.is_some();
             tasks.sleep(if is_noted { config.scrub_pause } else { ERROR_PAUSE }).await;
         }
     }
@@ -284,7 +285,7 @@ impl Keeper<'_> {
         }
         let is_owner = self.claim_archive().await.is_some();
         // After an error, nothing is deleted in this round.
-        let is_noted = self.fragments.shelf.is_full_archive().await == Some(true);
+        let is_noted = self.fragments.shelf.is_full_archive(self.seat.key()).await == Some(true);
         *self.is_full_archive.lock() |= is_noted;
         let (view, now) = (self.view().await, self.shared.tasks.now());
         let is_live = view.is_current && view.tick > std::mem::replace(&mut rounds.tick, view.tick);
@@ -446,6 +447,7 @@ impl Keeper<'_> {
             lacking_chapters: Plan::new(evidence, &stock, whole_from)
                 .map_or(0, |it| it.missing().len()),
             failing_seats: evidence.failing.clone(),
+            is_full_archive: evidence.is_full_archive,
             kept_because: None,
             error: self.error(),
         };

@@ -155,15 +155,19 @@ impl Shelf {
     }
 
     /// An archive stays a full one until its operator removes the note, so that a lost setting deletes
-    /// nothing. `None` after an error.
-    pub async fn is_full_archive(&self) -> Option<bool> {
-        Some(self.noted(self.archive.get_file(&self.note_path("full-archive")).await)?.is_some())
+    /// nothing. Only another key's note in an archive that this key owns was surely copied in, and does
+    /// not count. `None` after an error.
+    pub async fn is_full_archive(&self, own: PublicKey) -> Option<bool> {
+        let note = self.noted(self.archive.get_file(&self.note_path("full-archive")).await)?;
+        let Some(note) = note else { return Some(false) };
+        let writer = unseal(note).and_then(|it| decode::<PublicKey>(&it).ok());
+        Some(writer.is_none_or(|it| it == own) || self.owner().await? != Some(own))
     }
 
-    pub async fn note_full_archive(&self) -> Option<()> {
-        match self.is_full_archive().await {
-            Some(true) => Some(()),
-            _ => self.put_note(self.note_path("full-archive"), ()).await,
+    pub async fn note_full_archive(&self, own: PublicKey) -> Option<()> {
+        match self.note::<PublicKey>(self.note_path("full-archive")).await {
+            Some(Some(writer)) if writer == own => Some(()),
+            _ => self.put_note(self.note_path("full-archive"), own).await,
         }
     }
 
@@ -172,7 +176,11 @@ impl Shelf {
         self.note(self.note_path("owner")).await
     }
 
+    /// Whoever takes over a full archive keeps it full.
     pub async fn put_owner(&self, key: PublicKey) -> Option<()> {
+        if self.is_full_archive(key).await? {
+            self.note_full_archive(key).await?;
+        }
         self.put_note(self.note_path("owner"), key).await
     }
 

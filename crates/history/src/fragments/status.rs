@@ -18,6 +18,9 @@ pub struct SharingStatus {
     pub lacking_chapters: usize,
     /// The seats that have failed this witness's challenges for a day.
     pub failing_seats: Vec<WitnessId>,
+    /// By its setting, or by the note in its archive.
+    #[serde(default)]
+    pub is_full_archive: bool,
     /// Why the next whole chapter stays, if it is old enough to go.
     pub kept_because: Option<String>,
     pub error: Option<String>,
@@ -45,25 +48,29 @@ impl SharingStatus {
         let thinnest = self.thinnest.map(|(first, slack)| {
             format!("ticks before {whole_from}; the thinnest chapter, from tick {first}, has a slack of {slack} seats, and should have {slack_needed}")
         });
-        let lines =
-            [
-                thinnest.or(Some("every chapter is still whole".into())),
-                match self.deletes_from {
-                    Some(first) => (first > self.tick)
-                        .then(|| format!("nothing is deleted before tick {first}")),
-                    None => (self.tick > Tick(0))
-                        .then(|| "the world has voted to delete no more".into()),
-                },
-                (*lacking_chapters > 0).then(|| {
-                    format!("fragments of {lacking_chapters} chapters are still to be made here")
-                }),
-                (!failing_seats.is_empty())
-                    .then(|| format!("seats {failing_seats:?} do not give what they have pledged")),
-                self.kept_because
-                    .as_ref()
-                    .map(|why| format!("the next chapter stays whole, since {why}")),
-                self.error.clone(),
-            ];
+        let lines = [
+            thinnest.or(Some("every chapter is still whole".into())),
+            match self.deletes_from {
+                Some(first) => {
+                    (first > self.tick).then(|| format!("nothing is deleted before tick {first}"))
+                }
+                None => {
+                    (self.tick > Tick(0)).then(|| "the world has voted to delete no more".into())
+                }
+            },
+            (*lacking_chapters > 0).then(|| {
+                format!("fragments of {lacking_chapters} chapters are still to be made here")
+            }),
+            (!failing_seats.is_empty())
+                .then(|| format!("seats {failing_seats:?} do not give what they have pledged")),
+            self.is_full_archive.then(|| {
+                "this is a full archive, by `full_archive` or fragments/full-archive.*.note".into()
+            }),
+            self.kept_because
+                .as_ref()
+                .map(|why| format!("the next chapter stays whole, since {why}")),
+            self.error.clone(),
+        ];
         lines.into_iter().flatten().collect()
     }
 

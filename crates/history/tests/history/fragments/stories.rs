@@ -294,6 +294,36 @@ fn a_full_archive_keeps_everything_if_its_note_shows_only_after_the_start() {
     });
 }
 
+/// Seat 1 copies the note into its own archive. Seat 2 takes over the whole archive, as a new key does.
+#[test]
+fn the_note_of_a_full_archive_counts_for_its_heir_and_not_for_one_who_copies_it_in() {
+    simulate(|context| async move {
+        let mut world = World::stopped(context, 16).await;
+        world.state.lock().sharing.as_mut().unwrap().first_tick = Tick::MAX;
+        world.full_archives.insert(0);
+        (0..16).filter(|&node| node != 2).for_each(|node| world.start(node));
+        world.days(1).await;
+        let id = world.chain.committee.founding.id();
+        let [full, owner] =
+            ["full-archive", "owner"].map(|it| format!("fragments/{it}.{id:.8}.note"));
+        let note = world.archives[0].get_file(&full).await.unwrap().unwrap();
+        for node in [1, 2] {
+            world.archives[node].put_file(&full, note.clone().into()).await.unwrap();
+        }
+        world.archives[2].put_file(&owner, sealed(&[99; 32]).into()).await.unwrap();
+        world.start(2);
+        world.days(1).await;
+        world.kill(2);
+        world.start(2);
+        world.state.lock().sharing.as_mut().unwrap().first_tick = Tick(0);
+        world.until_each_has(3..16, 0, 3).await;
+        world.days(3).await;
+        assert_eq!((world.counts(1).await, world.counts(2).await), ((0, 3), (3, 3)));
+        let is_told = |node| world.status(node).lines().concat().contains("this is a full archive");
+        assert_eq!([0, 1, 2].map(is_told), [true, false, true]);
+    });
+}
+
 /// The fragments vanish between the rehearsal and the chapter's turn, at one tick after another.
 #[test]
 fn a_whole_chapter_goes_only_while_its_fragments_are_there() {

@@ -51,6 +51,10 @@ pub struct World {
 struct Witness(Arc<Mutex<State>>, usize);
 
 impl Seat for Witness {
+    fn key(&self) -> PublicKey {
+        PublicKey([self.1 as u8; 32])
+    }
+
     fn view(&self) -> Option<View> {
         let State { tick, sharing, is_halted, ref seats, .. } = *self.0.lock();
         let count = seats.len() as i32;
