@@ -166,6 +166,26 @@ fn a_listing_that_fails_is_reported_without_a_break_while_segments_are_written()
 }
 
 #[test]
+fn an_archive_that_failed_a_refill_is_not_said_to_fail_once_it_is_whole() {
+    let (chain, folder) = (Chain::new(100, |_| 1), tempfile::tempdir().unwrap());
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::folder(folder.path()).unwrap()).await;
+        let peer = chain.open(&context, "peer", &Archive::memory()).await;
+        let obstacle = folder.path().join("00000000");
+        fs::write(&obstacle, "").unwrap();
+        chain.append(&history, 100..=100).await;
+        chain.append(&peer, 1..=100).await;
+        history.mend_from(&peers_of(&[peer]));
+        seconds(&context, 10).await;
+        assert!(history.status().archive_error.is_some());
+        fs::remove_file(obstacle).unwrap();
+        seconds(&context, 10).await;
+        let status = history.status();
+        assert!(status.is_whole() && status.archive_error.is_none(), "{status:?}");
+    });
+}
+
+#[test]
 fn after_a_hand_over_a_segment_counts_only_once_it_was_read_again() {
     let mut chain = Arc::into_inner(Chain::new(100, |_| 1)).unwrap();
     let folder = tempfile::tempdir().unwrap();
