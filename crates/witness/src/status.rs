@@ -50,6 +50,9 @@ pub struct Status {
     pub is_unread: bool,
     /// How often it started again from its disk, after the disk failed.
     pub restarts: u32,
+    /// The error that caused the last of those, until the witness is back.
+    #[serde(default)]
+    pub restart_error: Option<String>,
     /// For how long the checkpoint in progress had been running when the newest tick was saved.
     #[serde(default)]
     pub checkpoint_s: u64,
@@ -81,9 +84,9 @@ pub struct Names {
 }
 
 impl Status {
-    /// A sentence for the operator, if the disk of the log or the state hangs.
+    /// A sentence for the operator, if the disk of the log or the state fails or hangs.
     pub fn disk_error(&self) -> Option<String> {
-        self.log_error().or_else(|| self.state_error())
+        self.log_error().or_else(|| self.restart_error.clone()).or_else(|| self.state_error())
     }
 
     pub fn log_error(&self) -> Option<String> {
@@ -154,6 +157,13 @@ pub enum PhaseLabel {
     Retired,
     /// This build lacks the next tick's rules, has seen a fork, or has a bug.
     Stopped(String),
+}
+
+impl PhaseLabel {
+    /// Whether a start has yet to show where it leads.
+    pub(crate) fn is_on_its_way(&self) -> bool {
+        matches!(self, Self::Opening | Self::Downloading | Self::CatchingUp | Self::Joining)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

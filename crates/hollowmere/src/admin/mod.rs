@@ -37,7 +37,7 @@ use hollowmere_witness::{Handle, PhaseLabel, Recent, Stages, Status, reopening::
 use serde_json::{Value, json};
 
 use crate::{
-    node::{config::Config, health::Health},
+    node::{config::Config, folder::by_name, health::Health},
     remote::Remotes,
 };
 use metrics::Timings;
@@ -181,8 +181,8 @@ impl Admin {
 
     fn renew_reserve(&self) {
         let mut reserve = self.reserve.lock();
-        if reserve.is_released && self.handle.reopening().step == Step::Running {
-            *reserve = Reserve::take(&self.config.log_folder);
+        if !reserve.is_held() && self.handle.reopening().step == Step::Running {
+            reserve.renew(&self.config.log_folder);
         }
     }
 
@@ -209,6 +209,7 @@ impl Admin {
         if is_ready(&status.phase) && !is_current {
             status.phase = PhaseLabel::CatchingUp;
         }
+        status.restart_error = status.restart_error.map(|error| by_name(&error).into_owned());
         status.log_write_s = self.ties.health.log_write_s();
         // A node that cannot save falls behind, and waiting will not bring it back.
         if status.log_error().is_some()

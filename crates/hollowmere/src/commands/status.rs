@@ -6,7 +6,7 @@ use anyhow::Context;
 use hollowmere_gateway::{Attendance, Spectators};
 use hollowmere_governance::proposal::Source;
 use hollowmere_protocol::{Tick, WitnessId};
-use hollowmere_witness::{Names, Work};
+use hollowmere_witness::{Names, PhaseLabel, Work};
 
 use super::advice;
 use crate::{
@@ -87,6 +87,10 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if meaning == ALL_IS_WELL && status.disk_error().is_some() {
         meaning = "a disk hangs";
     }
+    let is_kept_down = status.phase == PhaseLabel::Opening && status.restart_error.is_some();
+    if is_kept_down {
+        meaning = "a disk fails, so it neither signs nor sees the world";
+    }
     writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
     writeln!(out, "here     {own_name} is {phase}: {meaning}")?;
     if let Some(error) = status.disk_error() {
@@ -95,7 +99,11 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     if let Some(error) = &report.archive_error {
         writeln!(out, "archive  {error}")?;
     }
-    if report.is_retired() {
+    if is_kept_down {
+        let step = "make room on that disk, mount it or mend it, and delete nothing from the log folder; this node keeps trying";
+        writeln!(out, "next     {}", advice::next_step(report).as_deref().unwrap_or(step))?;
+    }
+    if report.is_retired() || is_kept_down {
         return Ok(out);
     }
     writeln!(

@@ -36,17 +36,19 @@ pub struct Args {
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     crate::process::prepare()?;
     let Args { config, until_stdin_closes, execute_twice } = args;
-    let config = config.load()?;
-    let disks = afresh::Disks::if_afresh(&config);
-    let run = || run_node(Node::open(program, config)?, until_stdin_closes, execute_twice);
-    let Some(disks) = disks else { return run() };
-    afresh::unless_a_disk_fails(run).unwrap_or_else(|| wait_for(&disks, until_stdin_closes))
+    let config = config.load();
+    let disks = config.as_ref().ok().and_then(afresh::Disks::if_afresh);
+    let run = || run_node(Node::open(program, config?)?, until_stdin_closes, execute_twice);
+    if !afresh::is_afresh() {
+        return run();
+    }
+    afresh::unless_a_disk_fails(run).unwrap_or_else(|| wait_for(disks, until_stdin_closes))
 }
 
-fn wait_for(disks: &afresh::Disks, until_stdin_closes: bool) -> anyhow::Result<()> {
+fn wait_for(disks: Option<afresh::Disks>, until_stdin_closes: bool) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         tokio::select! {
-            error = disks.start_again() => Err(error).context(CANNOT_START_AFRESH),
+            error = afresh::start_again(disks) => Err(error).context(CANNOT_START_AFRESH),
             () = stop_signal()? => Ok(()),
             () = stdin_closed(), if until_stdin_closes => Ok(()),
         }

@@ -7,7 +7,9 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -247,7 +249,7 @@ impl Mounts {
                     Ok(about) if HeldFolder::identity(&about) != *held => {
                         "has been replaced".into()
                     }
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {
                         format!("is gone: {error}")
                     }
                     _ => continue,
@@ -299,7 +301,7 @@ fn refuse_a_dead_link(folder: &Path) -> io::Result<()> {
 fn read(folder: &Path) -> io::Result<Points> {
     let note = folder.join(NOTE);
     let points = match fs::read(&note) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Points::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Points::new()),
         bytes => bytes.and_then(|it| Ok(serde_json::from_slice(&it)?)),
     };
     points.map_err(|error| {
@@ -308,7 +310,17 @@ fn read(folder: &Path) -> io::Result<Points> {
 }
 
 fn write(folder: &Path, points: &Points) -> io::Result<()> {
-    durable::replace(&folder.join(NOTE), &serde_json::to_vec(points)?, Readers::All)
+    let (note, mut json) = (folder.join(NOTE), serde_json::to_vec(points)?);
+    durable::replace(&note, &json, Readers::All).or_else(|error| {
+        // A dead archive fills the log's disk, and must be given up all the same. A write in place
+        // needs no room, and is atomic within one sector.
+        let has_no_room = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        let file = has_no_room.then(|| fs::File::options().write(true).open(&note).ok());
+        let file = file.flatten().ok_or(error)?;
+        json.resize(json.len().max(file.metadata()?.len() as usize), b' ');
+        file.write_all_at(&json, 0)?;
+        file.sync_data()
+    })
 }
 
 /// A node's files lie in subfolders. An operator may have left a marker in a bare mount point.
