@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    io::{self, Read, Write},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
@@ -16,8 +17,38 @@ use serde::{Serialize, de::DeserializeOwned};
 pub fn read_text(path: &Path) -> io::Result<String> {
     match encoding_rs::UTF_8.decode(&fs::read(path)?) {
         (text, _, false) => Ok(text.into_owned()),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8")),
+        _ => Err(io::Error::new(ErrorKind::InvalidData, "it is not text in UTF-8")),
     }
+}
+
+/// For a file that is about to be relied on. A person may have just moved it here, and `cp` and `mv` sync
+/// nothing. A pipe or a read-only mount has nothing to lose, and no error is a reason to refuse the file.
+pub fn secure(path: &Path) {
+    // The path may be a link, whose own name counts too.
+    let sync = || sync_upwards(path).and_then(|()| sync_upwards(&path.with_file_name(".")));
+    let is_harmless =
+        |kind| matches!(kind, ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem);
+    if path.is_file()
+        && let Err(error) = sync()
+        && !is_harmless(error.kind())
+    {
+        tracing::warn!(%error, file = %path.display(), "cannot sync this file");
+    }
+}
+
+/// This file or folder and the folders above it, any of which may be new.
+pub(crate) fn sync_upwards(lowest: &Path) -> io::Result<()> {
+    let lowest = fs::canonicalize(lowest)?;
+    let device = fs::metadata(&lowest)?.dev();
+    for path in lowest.ancestors() {
+        match fs::File::open(path) {
+            Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
+            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+            // On another file system, or another user's.
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
@@ -61,7 +92,7 @@ pub fn write_output(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     };
     let has_contents = match fs::symlink_metadata(path) {
         Ok(about) => about.is_file() && about.len() > 0,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        Err(error) if error.kind() == ErrorKind::NotFound => false,
         Err(error) => return Err(error).context(format!("cannot write {}", path.display())),
     };
     ensure!(

@@ -212,6 +212,8 @@ pub struct Settings {
 pub struct Config {
     /// The folder of the configuration file, or else the working one.
     pub home: PathBuf,
+    /// The file that the settings were read from, if any.
+    pub file: Option<PathBuf>,
     pub founding: PathBuf,
     pub key: Option<PathBuf>,
     pub cold_key: ColdKey,
@@ -258,7 +260,8 @@ impl Args {
             let line = 1 + before.filter(|&byte| byte == b'\n').count();
             anyhow!("in {}, line {line}: {}", path.display(), error.message())
         })?;
-        Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))).check()
+        let config = Config::merge(self.settings, file, path.parent().unwrap_or(Path::new("")));
+        Config { file: Some(path), ..config }.check()
     }
 }
 
@@ -359,6 +362,7 @@ impl Config {
                 follower_mb_per_s
             ),
             home: home.to_owned(),
+            file: None,
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
             cold_key: flags.cold_key.or(file.cold_key).unwrap_or_default(),

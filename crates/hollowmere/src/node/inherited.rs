@@ -7,8 +7,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
+    io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::Path,
     sync::mpsc,
     thread,
@@ -19,36 +19,44 @@ use super::{
     config::{self, Config},
     folder::files_in,
 };
+use crate::files::{self, sync_upwards};
 
+/// Of the notes beside a key or the settings.
+const NOTE_PREFIX: &[u8] = b".last-run";
 /// Of an archive's folders, which grow by 14 a day. Far fewer are written at a time.
 const CHAPTERS_MAX: usize = 64;
 /// The log's own file system has just answered, so one that takes this long is another.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// For the log, and for the state, the archive, the key and the settings where they share its file system.
+/// Only the log's errors bar the start. The archive is left out unless it shares the log's file system.
 pub fn sync(config: &Config, log_folder: &Path, state_folder: &Path) -> io::Result<()> {
+    sync_small_files(config);
     let log = File::open(log_folder)?;
     let device = log.metadata()?.dev();
-    let is_beside = |path: &Path| fs::metadata(path).is_ok_and(|it| it.dev() == device);
     let own = || {
         sync_data_folder(log_folder)?;
-        if is_beside(state_folder) {
-            sync_data_folder(state_folder)?;
-        }
-        if let Some(archive) = config.archive_folder().filter(|it| is_on_device(it, device)) {
-            sync_archive(archive)?;
-        }
-        // Nobody else has synced these, and no start could do without them after a power cut.
-        let settings = config.home.join(config::FILE_NAME);
-        for file in [&config.founding, &config.addresses, &settings].into_iter().chain(&config.key)
-        {
-            if file.is_file() && is_beside(file) {
-                sync_upwards(file)?;
-            }
-        }
-        Ok(())
+        let archive = config.archive_folder().filter(|it| is_on_device(it, device));
+        archive.map_or(Ok(()), sync_archive)
     };
-    own().or_else(|error| sync_file_system(&log, &error))
+    own().or_else(|error| sync_file_system(&log, &error))?;
+    if let Err(error) = sync_data_folder(state_folder)
+        .or_else(|error| sync_file_system(&File::open(state_folder)?, &error))
+    {
+        tracing::warn!(%error, "cannot sync the state");
+    }
+    Ok(())
+}
+
+/// They may have just been copied here, and no start could do without them after a power cut. The key
+/// was synced when it was read.
+fn sync_small_files(config: &Config) {
+    let named = [&config.founding, &config.addresses].into_iter();
+    named.chain(&config.file).chain(&config.sentry_for).for_each(|file| files::secure(file));
+    for beside in config.key.iter().chain([&config.home.join(config::FILE_NAME)]) {
+        let entries = fs::read_dir(beside.with_file_name(".")).into_iter().flatten().flatten();
+        let notes = entries.filter(|it| it.file_name().as_bytes().starts_with(NOTE_PREFIX));
+        notes.for_each(|note| files::secure(&note.path()));
+    }
 }
 
 /// For a path that may lead to a mount that hangs.
@@ -121,21 +129,6 @@ fn sync_archive(archive: &Path) -> io::Result<()> {
         File::open(path)?.sync_all()?;
     }
     sync_upwards(archive)
-}
-
-/// This file or folder and the folders above it, any of which the last process may have made.
-fn sync_upwards(lowest: &Path) -> io::Result<()> {
-    let lowest = fs::canonicalize(lowest)?;
-    let device = fs::metadata(&lowest)?.dev();
-    for path in lowest.ancestors() {
-        match File::open(path) {
-            Ok(file) if file.metadata()?.dev() == device => file.sync_all()?,
-            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
-            // On another file system, or another user's.
-            _ => break,
-        }
-    }
-    Ok(())
 }
 
 /// A file that cannot be opened or synced must not stop a start that the kernel would allow.

@@ -100,6 +100,7 @@ fn read_seed(path: &Path, prefix: &str, kind: &str, advice: &str) -> anyhow::Res
         is_private(&fs::metadata(path)?),
         "other users can reach the key file {shown}; run `chmod 600 {shown}`, or mount it with mode 0440"
     );
+    crate::files::secure(path);
     Ok(seed)
 }
 

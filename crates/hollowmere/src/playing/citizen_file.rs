@@ -189,6 +189,7 @@ impl CitizenFile {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
+        files::secure(path);
         files::read_json(path, "a citizen file")
     }
 

@@ -1,10 +1,12 @@
 //! The doctor's look at this node itself: whether it would start, how it is doing, and its archive.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::Context;
+use hollowmere_history::whole_through;
 use hollowmere_protocol::{Founding, Hash};
 use hollowmere_witness::PhaseLabel;
+use tokio::time::timeout;
 
 use super::{Finding, patiently};
 use crate::{
@@ -17,7 +19,11 @@ use crate::{
         key_file,
         key_note::NoteFile,
     },
+    remote::Remotes,
 };
+
+/// The node answers within 2 s, however large its archive is.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding {
     let world = founding.id();
@@ -129,11 +135,31 @@ pub(super) async fn check_archive(config: &Config) -> Finding {
         (Some(1.0), ..) => {
             Finding::Bad("it fails or hangs; `hollowmere status` has the error".into())
         }
-        (_, Some(0.0), Some(0.0)) => Finding::Good("history is whole".into()),
+        (_, Some(0.0), Some(0.0)) => check_segments(config).await,
         (_, Some(missing), Some(damaged)) => Finding::Doubt(format!(
             "{missing} ticks and {damaged} damaged segments are still to be fetched from peers"
         )),
         _ => Finding::Doubt("no running node has listed it yet".into()),
+    }
+}
+
+/// A listing shows only names, and a file may be half a copy. The question makes the node read and sync
+/// each segment that it has not written or checked itself.
+async fn check_segments(config: &Config) -> Finding {
+    let ask = async {
+        let saved = status::fetch(&local_url(config.listen_admin)).await.ok()?.status.saved;
+        let node = Remotes::new([local_url(config.listen_public)]).ok()?.peers();
+        Some((saved, whole_through(&node, 0).await?))
+    };
+    match timeout(SURVEY_PATIENCE, ask).await.ok().flatten() {
+        Some((saved, whole)) if whole >= saved => Finding::Good("history is whole".into()),
+        Some((_, whole)) => Finding::Doubt(format!(
+            "every tick is listed, but those after tick {whole} are still being checked; ask again, and \
+             keep any other copy until then"
+        )),
+        None => Finding::Doubt(
+            "every tick is listed, but `listen_public` does not say which are sound".into(),
+        ),
     }
 }
 
