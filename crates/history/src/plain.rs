@@ -5,7 +5,9 @@
 use crate::archive::{Archive, ArchiveError, WorldArchive};
 use crate::packed::PackedBuilder;
 use crate::segment::{self, Contents, Frame, SegmentBuilder, Span};
-use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord};
+use hollowmere_protocol::{
+    CertificateError, Epoch, Founding, Handover, RecordError, Tick, TickRecord,
+};
 use rayon::prelude::*;
 use std::collections::VecDeque;
 use std::path::Path;
@@ -25,6 +27,10 @@ pub enum ReadError {
     Damaged { tick: Tick, path: String },
     #[error("tick {tick} in {path} is false: {error}")]
     False { tick: Tick, path: String, error: RecordError },
+    #[error(
+        "tick {tick} in {path} cannot be checked: {error}; name a source that has the hand-overs"
+    )]
+    UnknownEpoch { tick: Tick, path: String, error: CertificateError },
 }
 
 /// Gives consecutive ticks, each checked against the founding record.
@@ -163,10 +169,20 @@ impl Reader {
                 self.segment = Some(segment);
                 Ok(())
             }
+            Some(Err(Some(RecordError::Certificate(
+                error @ CertificateError::UnknownEpoch { epoch, .. },
+            )))) if self.founding.committees.of(*epoch).is_none() => {
+                Err(ReadError::UnknownEpoch { tick, path, error: error.clone() })
+            }
             Some(Err(Some(error))) => Err(ReadError::False { tick, path, error: error.clone() }),
             Some(Err(None)) | None => Err(ReadError::Damaged { tick, path }),
         }
     }
+}
+
+/// Where the contents of a file in a log folder begin.
+pub fn runtime_header_bytes(file: &[u8]) -> usize {
+    if file.starts_with(RUNTIME_MAGIC) { RUNTIME_HEADER_BYTES } else { 0 }
 }
 
 /// Copies the ticks in a witness's log files into an archive in memory, to be read like any other.
@@ -199,7 +215,7 @@ pub async fn copy_log(
         };
         let mut writer = archive.write(founding);
         // Any other header is stepped over like damage, after which each record must be checked.
-        let start = if bytes.starts_with(RUNTIME_MAGIC) { RUNTIME_HEADER_BYTES } else { 0 };
+        let start = runtime_header_bytes(&bytes);
         for (_, frame) in segment::scan(&bytes.into(), start, founding) {
             writer.push_frame(frame).await?;
         }

@@ -1,4 +1,4 @@
-//! Gets the chain of hand-overs from witnesses or from a file. Neither is trusted.
+//! Gets the chain of hand-overs from witnesses, a log folder or a file. None is trusted.
 
 use std::{path::Path, time::Duration};
 
@@ -6,10 +6,15 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_client::durable::{self, Readers};
 use hollowmere_gateway::json;
+use hollowmere_history::runtime_header_bytes;
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, decode, encode};
 use tokio::time::timeout;
 
-use crate::{files, remote::Remotes};
+use crate::{
+    files,
+    node::folder::{files_in, files_under},
+    remote::Remotes,
+};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -31,7 +36,11 @@ pub async fn fetch_from(
 ) -> Result<(), HandoverError> {
     let answer = timeout(PATIENCE, remotes.post(remote, "handovers", encode(&Epoch(0)).into()));
     let chain = answer.await.ok().flatten().and_then(|answer| decode(&answer).ok());
-    match learn(founding, chain.unwrap_or_default()) {
+    learn_unless_false(founding, chain.unwrap_or_default())
+}
+
+fn learn_unless_false(founding: &Founding, chain: Vec<Handover>) -> Result<(), HandoverError> {
+    match learn(founding, chain) {
         Err(error @ HandoverError::TwoChains(_)) => Err(error),
         _ => Ok(()),
     }
@@ -39,6 +48,20 @@ pub async fn fetch_from(
 
 fn learn(founding: &Founding, chain: Vec<Handover>) -> Result<(), HandoverError> {
     chain.into_iter().try_for_each(|handover| founding.learn(handover).map(drop))
+}
+
+/// Takes the hand-overs in a log folder, as far as they can be read and are sound. Needs no lock.
+pub fn read_log(log_folder: &Path, founding: &Founding) -> Result<(), HandoverError> {
+    let mut files = files_under(&files_in(log_folder).join(hollowmere_witness::chain::FILE));
+    // Each is named by its epoch, in digits of one width.
+    files.sort();
+    let read = |file| {
+        let bytes = std::fs::read(file).ok()?;
+        decode(bytes.get(runtime_header_bytes(&bytes)..)?).ok()
+    };
+    // A damaged one may be known already.
+    let learn = |handover| learn_unless_false(founding, vec![handover]);
+    files.into_iter().filter_map(read).try_for_each(learn)
 }
 
 /// Takes what `GET /v1/handovers` gives.

@@ -286,6 +286,23 @@ fn an_archive_proves_later_epochs_and_a_replay_needs_no_chain_but_the_state_s() 
 }
 
 #[test]
+fn a_tick_of_an_unknown_epoch_is_not_called_false() {
+    let case = Case::with(205, Some(1), None);
+    fs::remove_dir_all(case.folder.path().join("whole/handovers")).unwrap();
+    case.expect("verify --from whole", false, "cannot be checked");
+}
+
+#[test]
+fn an_empty_name_for_the_cache_does_not_mean_the_current_folder() {
+    let (case, home) = (Case::new(None), tempfile::tempdir().unwrap());
+    let mut replay = Command::new(env!("CARGO_BIN_EXE_hollowmere"));
+    replay.args(["replay", "--from", "whole"]).current_dir(&case.folder);
+    assert!(replay.env("XDG_CACHE_HOME", "").env("HOME", home.path()).status().unwrap().success());
+    assert!(!case.folder.path().join("hollowmere").exists());
+    assert!(home.path().join(".cache/hollowmere").exists());
+}
+
+#[test]
 fn verify_passes_no_hand_over_that_says_something_else_than_its_proof() {
     let case = Case::with(205, Some(1), None);
     case.expect("verify --from whole --save 205.json", true, "of epoch 1");

@@ -18,7 +18,8 @@ use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Tick, decode
 use hollowmere_state::{Disk, unreadable_prefix};
 use std::{io, sync::Arc, time::Duration};
 
-const FILE: &str = "handovers";
+/// In the state folder, and also the name of a folder in the log's.
+pub const FILE: &str = "handovers";
 const NEW_FILE: &str = "handovers.new";
 /// About 1 MB. Whoever needs more asks again.
 const ANSWER_MAX: usize = 512;

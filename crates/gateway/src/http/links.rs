@@ -159,6 +159,9 @@ impl Service {
         if self.is_for_sentry && topic == super::sentry::JOIN {
             return self.gateway.admit_relayed(&body, asker).await;
         }
+        if self.is_for_sentry && topic == super::sentry::GATEWAYS {
+            return Some(hollowmere_protocol::encode(&self.gateway.gateways()).into());
+        }
         let request = axum::http::Request::post(format!("/v1/peer/{topic}")).extension(asker);
         let Ok(response) = self.router.clone().oneshot(request.body(Body::from(body)).ok()?).await;
         let body = response.status().is_success().then(|| response.into_body())?;

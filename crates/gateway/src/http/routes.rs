@@ -102,6 +102,28 @@ async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
     Ok(Json(json::Handover::chain(&gateway.founding().committees)))
 }
 
+impl Gateway {
+    /// Where players are told that they can go.
+    pub(super) fn gateways(&self) -> Vec<String> {
+        let (committees, newest) = (&self.founding().committees, self.feed().ticks().newest_tick());
+        let mut gateways = super::publishable(&self.config.gateways);
+        let first_open = committees.at(newest.unwrap_or_default()).epoch();
+        let open = committees.iter().filter(|it| it.epoch() >= first_open);
+        let seated: Vec<_> = open.flat_map(|it| it.cards()).map(|card| &card.name).collect();
+        gateways
+            .retain(|url| self.config.owners.get(url).is_none_or(|name| seated.contains(&name)));
+        let newcomers = committees.newcomers().map(|change| change.url.clone());
+        let of_relay = self.upstream().into_iter().flat_map(|it| it.gateways());
+        let of_sentry = self.config.sentry.iter().flat_map(|it| it.gateways.lock().clone());
+        for url in newcomers.chain(of_relay).chain(of_sentry) {
+            if !url.is_empty() && !gateways.contains(&url) {
+                gateways.push(url);
+            }
+        }
+        gateways
+    }
+}
+
 /// How this witness is doing
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Its own word", body = json::Status), Problems))]
@@ -110,17 +132,6 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
     let (founding, recent) = (gateway.founding(), gateway.feed().ticks());
     let (status, newest) = (gateway.summary(), recent.newest_tick());
     let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
-    let mut gateways = super::publishable(&gateway.config.gateways);
-    let first_open = founding.committees.at(newest.unwrap_or_default()).epoch();
-    let open = founding.committees.iter().filter(|it| it.epoch() >= first_open);
-    let seated: Vec<_> = open.flat_map(|it| it.cards()).map(|card| &card.name).collect();
-    gateways.retain(|url| gateway.config.owners.get(url).is_none_or(|name| seated.contains(&name)));
-    let newcomers = founding.committees.newcomers().map(|change| change.url.clone());
-    for url in newcomers.chain(gateway.upstream().into_iter().flat_map(|it| it.gateways())) {
-        if !url.is_empty() && !gateways.contains(&url) {
-            gateways.push(url);
-        }
-    }
     let load = gateway.load();
     Json(json::Status {
         world: founding.id(),
@@ -134,7 +145,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         places: load.attendance.places,
         in_line: load.attendance.in_line,
         busy: load.is_busy,
-        gateways,
+        gateways: gateway.gateways(),
     })
 }
 

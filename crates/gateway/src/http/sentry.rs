@@ -9,10 +9,18 @@ use crate::{Gateway, Origin, Refusals, Sender, occupancy::Visitor};
 use bytes::Bytes;
 use hollowmere_network::links::followers::Slot;
 use hollowmere_protocol::{Action, WitnessId, api::Reason, decode, encode, keys::PublicKey};
-use std::{sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 pub(super) const JOIN: &str = "join";
+pub(super) const GATEWAYS: &str = "gateways";
+/// Between two questions about those, after an answer and after none.
+const GATEWAYS_GAP: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// So that strangers' requests leave most of the link to ticks and actions.
 const RELAYED_MAX: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -23,12 +31,24 @@ pub struct Sentry {
     pub link: Slot,
     joins: Asks,
     turns: Semaphore,
+    /// Where the witness last said that players can go.
+    pub(super) gateways: Mutex<Vec<String>>,
 }
 
 impl Sentry {
     pub fn new(witness: PublicKey) -> Arc<Self> {
-        let (link, joins) = Default::default();
-        Arc::new(Self { witness, link, joins, turns: Semaphore::new(RELAYED_MAX) })
+        let (link, joins, gateways) = Default::default();
+        Arc::new(Self { witness, link, joins, turns: Semaphore::new(RELAYED_MAX), gateways })
+    }
+
+    /// A sentry needs no address list, and its players must know others before its witness fails.
+    pub async fn learn_gateways(&self) -> Infallible {
+        loop {
+            let ask = async { decode(&self.link.get()?.ask(GATEWAYS, Bytes::new()).await?).ok() };
+            let answer = timeout(PATIENCE, ask).await.ok().flatten();
+            let learned = answer.map(|gateways| *self.gateways.lock() = gateways);
+            sleep(learned.map_or(RETRY_PAUSE, |()| GATEWAYS_GAP)).await;
+        }
     }
 
     /// Like [`crate::Door::offer`], but at the witness's door.
@@ -42,7 +62,7 @@ impl Sentry {
             };
             let verdict = match ask.unless_displaced(timeout(PATIENCE, relayed)).await {
                 Some(Ok(Some(verdict))) => verdict,
-                Some(_) => Some(Reason::JoinElsewhere),
+                Some(_) => Some(Reason::NotReady),
                 None => Some(Reason::Busy),
             };
             if let Some(reason) = verdict {

@@ -25,7 +25,7 @@ use crate::{
         config::{self, Config},
         folder, key_file,
     },
-    remote::{Remotes, is_sound_url, without_passwords},
+    remote::{Remotes, without_passwords},
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -153,7 +153,7 @@ async fn check_sources(
 async fn check_urls(config: &Config, founding: &Founding) -> Finding {
     // A list that is needed has been read already.
     let seats = addresses::read(&config.addresses, founding).unwrap_or_default().0;
-    let listed = seats.into_iter().filter_map(|seat| seat.public_url);
+    let listed = addresses::for_players(&seats).0.into_iter();
     let urls =
         BTreeSet::from_iter(listed.chain(config.follow.clone()).chain(config.indexes.clone()));
     let faults = join_all(urls.iter().map(async |url| {
@@ -179,9 +179,7 @@ async fn check_url(url: &str, founding: &Founding) -> anyhow::Result<()> {
 }
 
 fn listed_urls(config: &Config, founding: &Founding) -> anyhow::Result<Vec<String>> {
-    let (addresses, _) = addresses::read(&config.addresses, founding)?;
-    let urls = addresses.into_iter().filter_map(|address| address.public_url);
-    Ok(urls.filter(|url| is_sound_url(url)).collect())
+    Ok(addresses::sound_urls(&addresses::read(&config.addresses, founding)?.0))
 }
 
 async fn round_trip_ms(address: &Address) -> Option<u128> {

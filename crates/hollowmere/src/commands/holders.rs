@@ -44,7 +44,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     loop {
         let committee = founding.committees.newest().clone();
         let (seats, _) = addresses::read(&config.addresses, &founding)?;
-        let remotes = holders_at(seats.into_iter().filter_map(|seat| seat.public_url))?;
+        let remotes = holders_at(addresses::for_players(&seats).0.into_iter())?;
         // Later ticks are this committee's own.
         let (last, needed) = (committee.first_tick(), committee.quorum());
         let count = count_holders(&remotes, &committee, &founding).await;

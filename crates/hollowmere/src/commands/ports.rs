@@ -38,8 +38,7 @@ pub fn urls(config: &config::Config, founding: &Founding) -> Vec<String> {
     urls.extend(config.follow.iter().cloned());
     // A newcomer needs no address list.
     let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
-    let listed = listed.into_iter().filter_map(|address| address.public_url);
-    urls.extend(listed.filter(|url| is_sound_url(url)));
+    urls.extend(addresses::sound_urls(&listed));
     urls
 }
 

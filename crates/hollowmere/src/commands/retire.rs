@@ -17,7 +17,7 @@ use crate::{
         config::{self, Config},
         key_file,
     },
-    remote::{Remotes, is_sound_url},
+    remote::Remotes,
 };
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
 /// The admin port proves nothing, so a certificate must show that a committee without this key has begun.
 async fn has_left(config: &Config, founding: &Founding, key: &PublicKey) -> anyhow::Result<bool> {
     let (seats, _) = addresses::read(&config.addresses, founding)?;
-    let urls = seats.into_iter().filter_map(|seat| seat.public_url).filter(|url| is_sound_url(url));
+    let urls = addresses::sound_urls(&seats).into_iter();
     let remotes = Remotes::new(urls.chain(config.follow.clone()))?;
     chain::fetch(&remotes, founding).await?;
     let own = founding.committees.iter().filter(|it| it.witness_with(key).is_some());

@@ -2,12 +2,12 @@
 //! needs no trust: a link proves the key at its other end. A newcomer needs a line only once it has
 //! moved from where its hand-over says.
 
-use std::{collections::BTreeMap, net::SocketAddr, path::Path};
+use std::{collections::BTreeMap, net::SocketAddr, path::Path, time::SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, SeatChange};
 
-use crate::remote::is_url;
+use crate::remote::{is_sound_url, is_url};
 
 #[derive(Clone, Debug)]
 pub struct Address {
@@ -42,6 +42,18 @@ pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<(Vec<Address>, L
     Ok((seats.with_context(|| format!("in the address list {}", path.display()))?, listed))
 }
 
+/// Like [`read`]. But a node that has lost its folders cannot know who has left, so a founder without a
+/// line only goes undialled, once the world is old enough for a hand-over.
+pub fn read_at_a_start(path: &Path, founding: &Founding) -> anyhow::Result<(Vec<Address>, Listed)> {
+    if founding.tick_at(SystemTime::now()).0 <= SeatChange::NOTICE_TICKS {
+        return read(path, founding);
+    }
+    let listed = read_lines(path)?;
+    let warn = |error: &anyhow::Error| tracing::warn!(%error, "this seat is not dialled");
+    let seats = each_seat(&listed, founding).into_iter().filter_map(|it| it.inspect_err(warn).ok());
+    Ok((seats.collect(), listed))
+}
+
 pub fn read_lines(path: &Path) -> anyhow::Result<Listed> {
     let text = crate::files::read_text(path).with_context(|| {
         format!(
@@ -61,7 +73,16 @@ pub fn for_players(addresses: &[Address]) -> (Vec<String>, BTreeMap<String, Stri
     (owned.iter().map(|(url, _)| url.clone()).collect(), owned.into_iter().collect())
 }
 
+/// Those of [`for_players`] that a program can ask.
+pub fn sound_urls(addresses: &[Address]) -> Vec<String> {
+    for_players(addresses).0.into_iter().filter(|url| is_sound_url(url)).collect()
+}
+
 fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>> {
+    each_seat(listed, founding).into_iter().collect()
+}
+
+fn each_seat(listed: &Listed, founding: &Founding) -> Vec<anyhow::Result<Address>> {
     let committees = &founding.committees;
     let address = |name: &String| {
         match (listed.get(name), committees.changes().find(|change| change.card.name == *name)) {

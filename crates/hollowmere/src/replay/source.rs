@@ -97,6 +97,9 @@ impl Source {
                 newest = newest.max(shown.unwrap_or(Tick(0)));
             }
             for (place, log) in places {
+                if log.is_some() {
+                    chain::read_log(Path::new(place), founding)?;
+                }
                 let archive = open_archive(founding, place, log).await?;
                 let chain = archive.read_chain(founding).await;
                 chain.with_context(|| format!("cannot read the hand-overs in {place}"))?;

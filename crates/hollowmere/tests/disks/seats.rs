@@ -245,3 +245,21 @@ async fn a_sentry_retires_with_its_witness_and_reports_no_halt() {
     assert_eq!(sentry.metric(r#"phase{phase="retired"}"#).await, Some(1.0));
     assert_eq!(sentry.metric(r#"newest_tick{step="due"}"#).await, None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_hand_overs_in_a_log_serve_verify_and_a_start_without_a_state_or_the_leavers_line() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
+    let has_shown = async || world.nodes[0].shown().await.filter(|&it| it >= first_tick);
+    let shown = until("a tick of the new epoch", has_shown).await;
+    world.kill(0);
+    world.run(0, &["verify", "--from=data/log", &format!("--tick={shown}")]);
+
+    crate::passing::shell(&world, 0, "rm -r data/state; sed -i /witness-3/d addresses.txt");
+    world.start(0);
+    world.recovers(0).await;
+    assert!(!world.nodes[0].has_logged("has no line"));
+}

@@ -1,8 +1,11 @@
-//! A sentry beside a witness that restarts.
+//! Sentries and followers whose sources are down.
 
 use std::{fs, time::SystemTime};
 
-use hollowmere_protocol::{Action, api::Reason, decode, encode, keys::SecretKey};
+use hollowmere::{dev::ReservedPort, remote::Remotes};
+use hollowmere_protocol::{
+    Action, WorldParams, account::AccountVerb, api::Reason, decode, encode, keys::SecretKey,
+};
 use serde_json::Value;
 
 use crate::{
@@ -63,4 +66,39 @@ async fn a_sentry_shuts_when_its_witness_dies_and_what_it_took_until_then_applie
         };
         assert_eq!(until("a fate", fate).await, "applied");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sentry_without_a_list_names_the_gateways_of_its_witness_also_while_that_is_down() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    fs::remove_file(world.nodes[FOLLOWER].folder.join("addresses.txt")).unwrap();
+    start_with_a_sentry(&mut world).await;
+    let sentry = Remotes::new([&world.nodes[FOLLOWER].url]).unwrap();
+    let named = async || Some(sentry.status(0).await?.gateways).filter(|it| !it.is_empty());
+    until("the gateways", named).await;
+    world.kill(3);
+    assert_eq!(until("the gateways", named).await, &*world.urls(0..4));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_uses_the_second_url_of_a_seat_whose_first_is_down() {
+    let (mut world, dead) = (World::found(CITIZENS, 600, 0), ReservedPort::new().unwrap());
+    let script = format!("sed -i 's| http| http://{}&|' addresses.txt", dead.address);
+    crate::passing::shell(&world, FOLLOWER, &script);
+    world.start(FOLLOWER);
+    world.start_all().await;
+    world.recovers(FOLLOWER).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sentry_whose_witness_is_down_does_not_blame_the_newcomer() {
+    let mut world = World::found_with(WorldParams::derive(11, 0, 800, 0), 600, 0);
+    start_with_a_sentry(&mut world).await;
+    let sentry = Remotes::new([&world.nodes[FOLLOWER].url]).unwrap();
+    world.kill(3);
+    let expiry = world.founding.tick_at(SystemTime::now()) + 30;
+    let (key, verb) = (SecretKey::from_seed(&[6; 32]), AccountVerb::Join { name: "Ada".into() });
+    let join = Action::sign(&world.founding, &key, 0, 0, expiry, verb.encode().into());
+    let answer = sentry.post(0, "actions", encode(&vec![join]).into()).await.unwrap();
+    assert_eq!(decode::<Vec<Option<Reason>>>(&answer).unwrap(), [Some(Reason::NotReady)]);
 }

@@ -32,7 +32,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     /// For every process that is started from now on.
     pub environment: Vec<(String, String)>,
-    /// Likewise: it outlives a limit on the size of files, and has no log file.
+    /// Likewise: it outlives a limit on the size of files, and has no log file. `FILE_BLOCKS_MAX` in the
+    /// environment sets that limit from its start.
     pub writes_may_fail: bool,
     home: TempDir,
     /// Worlds that run side by side have the same keys, and may have the same id.
@@ -125,7 +126,9 @@ impl World {
         let program = env!("CARGO_BIN_EXE_hollowmere");
         let mut command = Command::new(if self.writes_may_fail { "sh" } else { program });
         if self.writes_may_fail {
-            command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@" 2>/dev/null"#, program]);
+            let limit = r#"[ -z "$FILE_BLOCKS_MAX" ] || ulimit -Sf "$FILE_BLOCKS_MAX""#;
+            let script = format!(r#"trap '' XFSZ; {limit}; exec "$0" "$@" 2>/dev/null"#);
+            command.args(["-c", &script, program]);
         }
         command.current_dir(&self.nodes[id].folder).envs(self.environment.clone());
         command.env("HOLLOWMERE_MARK_FOLDER", self.marks.path().join("marks"));
