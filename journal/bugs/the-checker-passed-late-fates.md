@@ -9,4 +9,4 @@
   The finding is one of time, like a late tick, since tests on real processes share their machine and judge no times.
 - **Not judged.** The 10 s after a fault in which too few witnesses count as healthy, and the time for which a bot's own thread stood still. Only bots with open actions are timed, so a receipt of another key is not.
 - **Cost.** A bot machine's verdict has one more field.
-- **Tests.** `two_seconds_breaks_on_a_fate_that_takes_over_ten_seconds_while_a_quorum_runs` and the one after it, in `crates/lab/src/check/tests.rs`. Each has a case that must break the promise, and one that must not.
+- **Tests.** `two_seconds_breaks_on_a_fate_that_takes_over_ten_seconds_while_a_quorum_runs` and the one after it, in `crates/lab/src/check/tests.rs`. Both were seen failing with the finding switched off.
