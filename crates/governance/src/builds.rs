@@ -12,6 +12,9 @@ use crate::{
 use hollowmere_protocol::{Founding, Tick, Upgrade, WitnessId, keys::PublicKey};
 use std::collections::BTreeMap;
 
+/// A link outlives a process that was killed by up to 5 s, and the witness notices its end a little later.
+const LINK_LINGER_MS: u64 = 8_000;
+
 /// What one witness has seen of all builds.
 #[derive(Clone, Debug)]
 pub struct Builds {
@@ -24,9 +27,17 @@ pub struct Builds {
 struct Sighting {
     /// The newest upgrade that both builds have.
     shared: Upgrade,
-    /// The witness's newest tick when it last had the link.
+    /// The witness's newest ticks when it first and last had the link.
+    since: Tick,
     tick: Tick,
     is_linked: bool,
+}
+
+impl Sighting {
+    /// The last tick in which the peer surely still ran this build.
+    fn sure_tick(&self, founding: &Founding) -> Tick {
+        self.since.max(self.tick.saturating_sub(LINK_LINGER_MS.div_ceil(founding.tick_ms.into())))
+    }
 }
 
 /// Where a seat stands on the world's next upgrade.
@@ -48,15 +59,20 @@ impl Builds {
 
     /// Takes all links that the witness has now: each peer's key, and the newest upgrade that both ends have.
     pub fn handle_links(&mut self, links: &[(PublicKey, Upgrade)], tick: Tick) {
+        let seen = Vec::from_iter(links.iter().map(|&(key, shared)| {
+            let same = self.peers.get(&key).filter(|it| it.is_linked && it.shared == shared);
+            (
+                key,
+                Sighting { shared, since: same.map_or(tick, |it| it.since), tick, is_linked: true },
+            )
+        }));
         self.peers.values_mut().for_each(|peer| peer.is_linked = false);
-        for &(key, shared) in links {
-            self.peers.insert(key, Sighting { shared, tick, is_linked: true });
-        }
+        self.peers.extend(seen);
     }
 
     fn sighting(&self, seat: WitnessId, tick: Tick, founding: &Founding) -> Option<Sighting> {
         let key = founding.committees.at(tick).cards()[usize::from(seat)].ed25519;
-        let own = Sighting { shared: self.own_build, tick, is_linked: true };
+        let own = Sighting { shared: self.own_build, since: tick, tick, is_linked: true };
         if key == self.own_key { Some(own) } else { self.peers.get(&key).copied() }
     }
 
@@ -74,7 +90,9 @@ impl Builds {
             pledged_in(records, seat, tick, founding),
             self.sighting(seat, tick, founding),
         ) {
-            (Some(at), Some(seen)) if lacks(&seen) && (seen.is_linked || at <= seen.tick) => {
+            (Some(at), Some(seen))
+                if lacks(&seen) && (seen.is_linked || at <= seen.sure_tick(founding)) =>
+            {
                 Readiness::GoneBack
             }
             (Some(_), _) => Readiness::Pledged,

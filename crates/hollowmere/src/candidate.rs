@@ -49,19 +49,20 @@ impl Candidate {
     ) -> anyhow::Result<Option<Migration>> {
         let migrates = |version| self.module.migrates(version);
         let Some(due) = place.due(version, migrates) else { return Ok(None) };
-        if place.next == 0 || is_moving && !place.is_cut_off(migrates) {
-            return Ok(Some(due));
-        }
+        // By this module's first tick, rules that move the place may have gone on to any later migration.
+        let last = (due.version..=version).rfind(|&it| migrates(it)).unwrap_or(due.version);
+        let may_skip =
+            if is_moving { !(place.version..last).all(migrates) } else { place.next > 0 };
         ensure!(
-            upgrades.has(Upgrade::WHOLE_MIGRATIONS),
-            "the migration to version {} has not ended, so this module's migration would skip all \
-             entities below {}. First let every seat install a build with {}{}",
+            !may_skip || upgrades.has(Upgrade::WHOLE_MIGRATIONS),
+            "the migration to version {} has not ended, so this module's migration could skip \
+             entities. First let every seat install a build with {}{}",
             place.version,
-            place.next,
             Upgrade::WHOLE_MIGRATIONS,
             if is_moving { ", or wait until that migration has ended" } else { "" }
         );
-        Ok(Some(Migration { next: 0, ..due }))
+        let goes_on = is_moving && !place.is_cut_off(migrates);
+        Ok(Some(if goes_on { due } else { Migration { next: 0, ..due } }))
     }
 }
 
@@ -91,9 +92,10 @@ mod tests {
             due.map(|it| it.map(|it| it.next)).map_err(|it| it.to_string())
         };
         for (place, is_moving) in [((1, 50), true), ((1, 50), false), ((2, 50), false)] {
-            assert!(start_of(place, is_moving, 3).unwrap_err().contains("entities below 50"));
+            assert!(start_of(place, is_moving, 3).unwrap_err().contains("could skip entities"));
             assert_eq!(start_of(place, is_moving, 4), Ok(Some(0)));
         }
+        assert!(start_of((1, 0), true, 3).is_err(), "another may be about to begin");
         assert_eq!(start_of((1, 0), false, 3), Ok(Some(0)));
         assert_eq!(start_of((2, 50), true, 3), Ok(Some(50)));
         assert_eq!(start_of((3, 50), true, 3), Ok(None), "a rollback skips nothing");

@@ -79,3 +79,18 @@ fn a_seat_pledges_only_while_it_sees_a_quorum_and_knows_of_no_seat_that_went_bac
     assert_eq!(sees(&story, &others), (first, GoneBack, Pledged));
     assert_eq!(sees(&story, &[(0, SECOND)]), (SECOND, Pledged, Pledged));
 }
+
+#[test]
+fn the_link_of_a_killed_old_build_does_not_outweigh_its_successors_pledge() {
+    let (mut story, first) = (Story::founded(4, Origin::New), Upgrade::CORRECTED_COUNTING);
+    let keys = Vec::from_iter(story.committee.founding.witnesses.iter().map(|it| it.ed25519));
+    let mut builds = Builds::new(keys[3], SECOND);
+    builds.handle_links(&[(keys[0], first)], story.header.tick);
+    story.idle_until(story.header.tick + 2);
+    story.pledge_to(0..1, 0, SECOND);
+    story.idle_until(story.header.tick + 7);
+    builds.handle_links(&[(keys[0], first)], story.header.tick);
+    builds.handle_links(&[], story.header.tick);
+    let all = builds.readiness(&story.world, story.header.tick.next(), &story.committee.founding);
+    assert_eq!(all[0], Pledged);
+}

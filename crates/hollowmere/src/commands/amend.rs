@@ -151,7 +151,7 @@ async fn check_migration(
         anyhow::Ok((tick, Migration::from_record(Some(&record), &ports.founding)))
     };
     let (tick, before) = place_from(now).await?;
-    if before.next == 0 {
+    if before.next == 0 && upgrades.has(Upgrade::WHOLE_MIGRATIONS) {
         return Ok(());
     }
     let (_, place) = place_from(tick.next()).await?;
