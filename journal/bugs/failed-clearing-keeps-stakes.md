@@ -19,4 +19,4 @@
   A trade takes 13,200 fuel in the clearing where it took 10,700, and 36,000 for 27,000 with the longest record. So such citizens' clearings can still run out in a tick that is nearly all trades, where each has 24,576. Nothing is lost then. A cancellation in a full book fell from 21,700 to 16,900.
 - **A wrong guess.** The check of all traders first made no write, and a module keeps what it has read until its next write. A hundred long records then made it grow its memory, for 1.3 million fuel. The clearing now writes after every eighth trader.
 - **Tests.** `sandbox/tests/modules/market.rs`: `goods_and_coins_are_conserved_wherever_the_fuel_of_any_call_ends`, `the_deepest_book_clears_…` and `a_stake_that_version_5_left_in_an_order_comes_back_once`, which first loses a stake with the module of 0.2.0. `beacons/tests/auction.rs`.
-  On real witnesses, a world of 0.2.0 lost those stakes, upgraded one seat at a time, voted version 6 in, got both back, and replayed.
+  The three and Beacons' `a_failed_auction_costs_no_sparks` were seen to fail with the fix undone. On real witnesses, a world of 0.2.0 lost those stakes, upgraded one seat at a time, voted version 6 in, got both back, and replayed.

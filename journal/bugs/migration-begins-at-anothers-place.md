@@ -10,4 +10,4 @@
 - **Until a world has the upgrade,** `amend` and `try-module` refuse a module whose migration would begin at such a place. A rollback is still allowed, since it skips nothing by itself. `cold submit` has only the module's hash, so a ballot is checked when it is made.
   `status` shows a migration that is under way or cut off.
 - **Cost.** One more read of a record in each tick. Entities that a migration has already skipped need a new version's migration.
-- **Tests.** `from_upgrade_4_a_migration_visits_every_entity_whatever_was_cut_off_before_it`, and `no_migration_may_begin_at_anothers_place_…` for the refusal.
+- **Tests.** `from_upgrade_4_a_migration_visits_every_entity_whatever_was_cut_off_before_it`, and `no_migration_may_begin_at_anothers_place_…` for the refusal. Both were seen to fail with the fix undone.

@@ -6,4 +6,4 @@
 - **It showed** only with votes that `amend` did not cast, since that command asks `check`. Such a module may fail every action.
 - **Cause.** The first tick looked only at the module's validity, its game and its versions.
 - **Cost.** A few calls of `check` around that tick, and one for each `status` during the notice, which now warns of such a module.
-- **Test.** `from_upgrade_4_a_module_that_refuses_the_worlds_parameters_does_not_begin`.
+- **Test.** `from_upgrade_4_a_module_that_refuses_the_worlds_parameters_does_not_begin`. It was seen to fail with the fix undone.

@@ -7,4 +7,4 @@
 - **Cause.** Each tried tick starts from the certified state, so the migration's place was always 0.
 - **Fix.** The compared ticks run no new migration. `rehearsal/migration.rs` then runs ticks without actions, in which timers fire too, and their failed calls count as bugs. It uses its own list of committees, since the copy runs ahead of the world.
 - **Cost.** One tick for about 256 entities, or for 8 whose calls fail. New pages stay in memory, so after each GiB the run goes on from the first state, and a second migration may then meet the form from before the first.
-- **Test.** `a_migration_is_rehearsed_to_its_end_and_shown_while_it_runs`, on real witnesses.
+- **Test.** `a_migration_is_rehearsed_to_its_end_and_shown_while_it_runs`, on real witnesses. It was seen to fail with the fix undone.

@@ -8,4 +8,4 @@
 - **Why not exempt the others too.** A cancellation can succeed only once, but an owner can name guardians without end. An allowance of its own would need a new field in every account.
 - **Fix.** Beside the overdraft, a door counts all verbs of recovery for each key by itself, as it did a cancellation.
 - **Cost.** An account's `allowance.spent` can be up to 20.
-- **Test.** `from_upgrade_4_a_guest_cannot_crowd_out_its_owners_verbs_and_their_number_stays_bounded`.
+- **Test.** `from_upgrade_4_a_guest_cannot_crowd_out_its_owners_verbs_and_their_number_stays_bounded`. It was seen to fail with the fix undone.

@@ -7,4 +7,4 @@
 - **Cause.** The state has two shelves, so an upload takes the coming module's as it begins. The message was true only for votes that need no upload.
 - **Fix.** `amend` and `cold submit` ask the function that the tick asks, and say that a quorum calls the amendment off whatever becomes of the upload. A third shelf would avoid that, for another MiB in every state and a new format.
 - **Cost.** None.
-- **Test.** `a_wrong_huge_or_missing_module_is_refused_and_halts_nothing` has such a vote.
+- **Test.** `a_wrong_huge_or_missing_module_is_refused_and_halts_nothing` has such a vote. It was seen to fail with the fix undone.
