@@ -8,4 +8,4 @@
 
 **Cost.** Such a join moves on by the client's rules for a door that is not ready, and no longer at once.
 
-**Tests.** `a_sentry_whose_witness_is_down_does_not_blame_the_newcomer` in `crates/hollowmere/tests/disks/sentry.rs`. Seen failing without the fix.
+**Tests.** `a_sentry_whose_witness_is_down_does_not_blame_the_newcomer` in `crates/hollowmere/tests/disks/sentry.rs`. Seen failing without the fix. `a_private_witness_takes_players_and_joins_through_its_sentries` had demanded the false answer, and now demands the true one.

@@ -25,11 +25,15 @@ async fn post(door: &Person, address: &str, action: &Action) -> u16 {
     request.header("x-forwarded-for", address).send().await.unwrap().status().as_u16()
 }
 
-/// The same for a join, once the door is ready.
-async fn join(door: &Person, founding: &Founding, address: &str, citizen: EntityId) -> u16 {
+async fn sign_join(door: &Person, founding: &Founding, citizen: EntityId) -> Action {
     let (key, expiry) = (SecretKey::from_seed(&rand::random()), door.newest_tick().await + 90);
     let verb = AccountVerb::Join { name: "tester".into() }.encode().into();
-    let join = Action::sign(founding, &key, citizen, 0, Tick(expiry), verb);
+    Action::sign(founding, &key, citizen, 0, Tick(expiry), verb)
+}
+
+/// Like [`post`] for a join, once the door is ready.
+async fn join(door: &Person, founding: &Founding, address: &str, citizen: EntityId) -> u16 {
+    let join = sign_join(door, founding, citizen).await;
     until("a door that is ready", async || {
         Some(post(door, address, &join).await).filter(|&status| status != 503)
     })
@@ -80,7 +84,8 @@ async fn a_private_witness_takes_players_and_joins_through_its_sentries() {
 
     operators[0].stop(Signal::KILL).await;
     says(west, "ITS WITNESS HAS NOT CALLED").await;
-    assert_eq!(join(west, &founding, "127.3.0.1", 7).await, 429, "it is sent elsewhere");
+    let late = sign_join(west, &founding, 7).await;
+    assert_eq!(post(west, "127.3.0.1", &late).await, 503, "the newcomer is not to blame");
     operators[0].start(step("private"));
     let mut follower = Person::new(home.path(), "eve");
     follower.set("URL", &west.url);
