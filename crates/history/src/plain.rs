@@ -172,7 +172,7 @@ impl Reader {
             Some(Err(Some(RecordError::Certificate(
                 error @ CertificateError::UnknownEpoch { epoch, .. },
             )))) if self.founding.committees.of(*epoch).is_none() => {
-                Err(ReadError::UnknownEpoch { tick, path, error: error.clone() })
+                Err(ReadError::UnknownEpoch { tick, path, error: *error })
             }
             Some(Err(Some(error))) => Err(ReadError::False { tick, path, error: error.clone() }),
             Some(Err(None)) | None => Err(ReadError::Damaged { tick, path }),
