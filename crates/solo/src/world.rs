@@ -140,7 +140,7 @@ impl TestWorld {
 
     /// The entities that are visible there, by rising id.
     pub fn in_area(&self, area: Area) -> Vec<EntityId> {
-        self.world.seen_in(area)
+        self.world.seen_in(area, usize::MAX)
     }
 
     /// The panics, overspent budgets and bad writes so far: up to 16 of each tick.

@@ -237,7 +237,10 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
     }
 
     fn in_area(&self, area: Area) -> Vec<EntityId> {
-        let ids = self.storage.parent().map(|it| it.seen_in(area)).unwrap_or_default();
+        // So many ids overspend already. That fails the call, so nobody sees that the list was cut off.
+        let steps_left = self.terms.budget.saturating_sub(self.spent.get()) as usize;
+        let count_max = steps_left.saturating_mul(steps::IDS_PER_STEP);
+        let ids = self.storage.parent().map(|it| it.seen_in(area, count_max)).unwrap_or_default();
         self.spend(steps::IN_AREA + (ids.len() / steps::IDS_PER_STEP) as u32);
         ids
     }
@@ -245,5 +248,64 @@ impl<S: Storage> Ledger for Guarded<'_, S> {
     fn signer(&self) -> Option<Signer> {
         let key = self.terms.actor?.1.live_key(self.terms.key?)?;
         Some(Signer { key: key.public.0, is_owner: key.owner })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Parent, Threads, World};
+    use hollowmere_game::WorldParams;
+
+    /// Has nothing but the state before the tick.
+    struct After(World);
+
+    impl Storage for After {
+        fn record(&self, _: EntityId) -> Option<&[u8]> {
+            None
+        }
+
+        fn set_record(&mut self, _: EntityId, _: Vec<u8>) {}
+
+        fn page_count(&mut self, _: EntityId) -> u32 {
+            0
+        }
+
+        fn page(&mut self, _: EntityId, _: u32) -> Result<Option<Vec<u8>>, Damaged> {
+            Ok(None)
+        }
+
+        fn set_page(&mut self, _: EntityId, _: u32, _: Vec<u8>) {}
+
+        fn parent(&self) -> Option<&dyn Parent> {
+            Some(&self.0)
+        }
+    }
+
+    #[test]
+    fn in_area_gathers_no_more_than_its_call_can_pay_for_and_fails_as_if_it_had_all() {
+        let params = WorldParams::derive(1, 20, 3000, 0);
+        let (context, area) = (Context::new(&params), Area { x: 0, y: 0 });
+        let mut storage =
+            After(World::first(&hollowmere_rules::Hollowmere, context, &Threads::ONE));
+        let all = storage.0.seen_in(area, usize::MAX);
+        let price = steps::IN_AREA + (all.len() / steps::IDS_PER_STEP) as u32;
+        assert!(price > steps::IN_AREA + 1, "the area has only {} entities", all.len());
+        for budget in 0..price + 2 {
+            let terms = Terms {
+                occasion: Occasion::Timer(0),
+                actor: None,
+                key: None,
+                budget,
+                fuel: 0,
+                is_strict: true,
+                has_second_try: false,
+            };
+            let ledger = Guarded::new(&mut storage, &context, &terms);
+            let ids = ledger.in_area(area);
+            assert!(ids.len() <= budget as usize * steps::IDS_PER_STEP, "{budget} steps");
+            assert_eq!(ledger.has_failed(), budget < price);
+            assert!(ledger.has_failed() || (ids, ledger.spent.get()) == (all.clone(), price));
+        }
     }
 }

@@ -56,8 +56,8 @@ impl Spares {
 /// The state as it was when the tick began. No answer depends on the order of turns, so turns that
 /// ask can still run side by side.
 pub trait Parent {
-    /// Rising.
-    fn seen_in(&self, area: Area) -> Vec<EntityId>;
+    /// Rising. If there are over `count_max`, any so many of them.
+    fn seen_in(&self, area: Area, count_max: usize) -> Vec<EntityId>;
 
     /// The lowest id from this one on that has a record or a page.
     fn occupied_from(&self, id: EntityId) -> Option<EntityId>;

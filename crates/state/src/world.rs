@@ -216,9 +216,10 @@ impl World {
 }
 
 impl crate::Parent for World {
-    fn seen_in(&self, area: Area) -> Vec<EntityId> {
-        let mut ids = Vec::from_iter(self.scene(area).sights().map(|(key, _)| key.entity()));
-        ids.dedup();
+    fn seen_in(&self, area: Area, count_max: usize) -> Vec<EntityId> {
+        let (ids, mut last) = (self.scene(area).sights().map(|(key, _)| key.entity()), None);
+        let ids = ids.filter(|&id| last.replace(id) != Some(id));
+        let mut ids = Vec::from_iter(ids.take(count_max));
         ids.sort_unstable();
         ids
     }

@@ -130,7 +130,7 @@ impl Storage for InTick<'_> {
 }
 
 impl hollowmere_state::Parent for InTick<'_> {
-    fn seen_in(&self, area: Area) -> Vec<u32> {
+    fn seen_in(&self, area: Area, _: usize) -> Vec<u32> {
         let ids = BTreeSet::from_iter(self.now.records.keys().chain(self.old.keys()).copied());
         let is_seen = |&id: &u32| {
             let look = last_look(id, self.tick.saturating_sub(1));
