@@ -13,7 +13,7 @@ use hollowmere_protocol::{
     keys::{SecretKey, WitnessKey},
 };
 use hollowmere_rules::{Hollowmere, Verb};
-use hollowmere_state::{Execute, Executor, Threads};
+use hollowmere_state::{Describer, Execute, Executor, Threads};
 use hollowmere_testing::{TestCommittee, first_world};
 use tempfile::TempDir;
 
@@ -246,6 +246,30 @@ fn verify_takes_a_certified_tick_and_nothing_else() {
     let fork = case.committee.certificate(Header { scenes: Hash::EMPTY, ..header }, 1..4);
     case.write("fork.json", serde_json::to_string(&fork).unwrap());
     case.expect("verify 8.json fork.json", false, r#""witness-1", "witness-2" signed both"#);
+}
+
+#[test]
+fn verify_does_not_call_false_what_only_another_game_s_rules_can_read() {
+    let params = WorldParams::derive(5, 20, 400, 1);
+    let world = first_world(&params);
+    let (mut record, keys) = hollowmere_solo::found(4, 0, params, world.roots());
+    record.game = "orchard".into();
+    let committee = TestCommittee { founding: record.check().unwrap().into(), keys };
+    let header = Header { tick: Tick(1), ..committee.founding.first_header() };
+    let (certificate, proof) = (committee.certificate(header, 0..3), world.prove_entity(0));
+    let case = Case { folder: tempfile::tempdir().unwrap(), committee, records: Vec::new() };
+    case.write("founding.json", case.committee.founding.to_json());
+
+    let account = Describer::newest(&Hollowmere, &case.committee.founding).account(&proof.record);
+    let mut answer = serde_json::json!({
+        "certificate": certificate, "id": 0, "record": { "apples": 3 }, "account": account,
+        "page_count": 0, "proof": hex::encode(hollowmere_protocol::encode(&proof)),
+    });
+    case.write("true.json", answer.to_string());
+    case.expect("verify true.json", true, "Its record was NOT checked");
+    answer["account"] = 7.into();
+    case.write("forged.json", answer.to_string());
+    case.expect("verify forged.json", false, "is not the one in its proof");
 }
 
 #[test]

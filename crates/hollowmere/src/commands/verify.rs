@@ -122,7 +122,7 @@ fn verify_file(
         let agrees = json.get(field).is_none_or(|claimed| *claimed == certain);
         ensure!(agrees, "its {field} is not that of its certificate, {certain}");
     }
-    let rest = verify_rest(Describer::newest(program.game, founding), &certified, &json)?;
+    let rest = verify_rest(program, founding, &certified, &json)?;
     describe(founding, &certified);
     if let Some(rest) = rest {
         println!("  {rest}");
@@ -132,12 +132,26 @@ fn verify_file(
 
 /// Checks what a file holds beside its tick, and says what that is. Refuses what it cannot check.
 fn verify_rest(
-    describer: Describer,
+    program: Program,
+    founding: &Founding,
     certified: &Certified,
     json: &Value,
 ) -> anyhow::Result<Option<String>> {
     const FALSE_PROOF: &str = "its proof does not lead to its certificate";
-    let header = &certified.header;
+    let (header, describer) = (&certified.header, Describer::newest(program.game, founding));
+    // Only a game's own rules can put its bytes into words. For another game, `proved` is hex.
+    let judge = |field: &str, claimed: &Value, proved: Value| {
+        if *claimed == proved {
+            return Ok(format!("Its {field} is the proved one."));
+        }
+        let lacks_rules = program.game.name() != founding.game && !proved.is_null();
+        ensure!(lacks_rules, "its {field} is not what this program reads in its proof");
+        Ok(format!(
+            "Its {field} was NOT checked, since this program lacks the rules of {:?}. The proved \
+             bytes are {proved}, and `hollowmere look` puts them into words.",
+            founding.game
+        ))
+    };
     let mut known = vec!["state_hash", "boundary_ms", "handovers"];
     match json.get("certificate") {
         Some(_) => known.push("certificate"),
@@ -148,20 +162,19 @@ fn verify_rest(
         let proof: EntityProof = decode(&entity.proof).context(FALSE_PROOF)?;
         proof.verify(entity.id, header).context(FALSE_PROOF)?;
         ensure!(
-            entity.record == describer.entity(&proof.record)
-                && entity.account == describer.account(&proof.record),
-            "its record or account is not the one in its proof"
+            entity.account == describer.account(&proof.record),
+            "its account is not the one in its proof"
         );
+        let record = judge("record", &entity.record, describer.entity(&proof.record))?;
         known.extend(["id", "record", "account", "page_count", "proof"]);
         let id = entity.id;
-        found =
-            Some(format!("Entity {id} has this record and account. Nothing proves page_count."));
+        found = Some(format!("Entity {id} has this account. {record} Nothing proves page_count."));
     } else if let Ok(json::Page { id, number, page, proof, .. }) = Deserialize::deserialize(json) {
         let proof: PageProof = decode(&proof).context(FALSE_PROOF)?;
         proof.verify(id, number, header).context(FALSE_PROOF)?;
-        ensure!(page == describer.page(&proof.page), "its page is not the one in its proof");
+        let page = judge("page", &page, describer.page(&proof.page))?;
         known.extend(["id", "number", "page", "proof"]);
-        found = Some(format!("This is page {number} of entity {id}."));
+        found = Some(format!("The proof is of page {number} of entity {id}. {page}"));
     }
     let unchecked = fields_beside(json, &known);
     ensure!(
