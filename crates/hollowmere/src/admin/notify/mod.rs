@@ -25,7 +25,7 @@ use super::Admin;
 use concerns::{Concern, Sight, Subject};
 use steady::Steady;
 pub use webhook::SecretUrl;
-use webhook::{Notice, Webhook};
+use webhook::{Notice, Refused, Webhook};
 
 const NOTE: &str = ".last-run.notices";
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
@@ -89,21 +89,30 @@ async fn tell(
 ) -> Infallible {
     let mut pause = RETRY_PAUSE;
     loop {
-        let Some(notice) = told.next_notice(&open.borrow_and_update()) else {
+        let notices = told.notices(&open.borrow_and_update());
+        if notices.is_empty() {
             let _ = open.changed().await;
             continue;
-        };
-        if let Err(error) = webhook.post(&notice).await {
-            let (error, pause_s) = (format!("{error:#}"), pause.as_secs());
-            tracing::warn!(
-                error,
-                pause_s,
-                "`notify_url` did not take a notice, and is tried again"
-            );
-            sleep(pause).await;
-            pause = RETRY_PAUSE_MAX.min(pause * 2);
-            continue;
         }
+        let notice = match webhook.post_one_of(notices).await {
+            Ok(notice) => notice,
+            Err(error) => {
+                let (is_refused, pause_s) = (error.is::<Refused>(), pause.as_secs());
+                let error = format!("{error:#}");
+                tracing::warn!(
+                    error,
+                    pause_s,
+                    "`notify_url` did not take a notice, and is tried again"
+                );
+                // A webhook that dislikes these words may well take the next ones.
+                tokio::select! {
+                    () = sleep(pause) => {}
+                    Ok(()) = open.changed(), if is_refused => {}
+                }
+                pause = RETRY_PAUSE_MAX.min(pause * 2);
+                continue;
+            }
+        };
         pause = RETRY_PAUSE;
         told.handle_posted(notice, webhook.id());
         let (json, note) = (serde_json::to_vec(&told).expect("it is plain data"), note.clone());
@@ -122,16 +131,18 @@ impl Told {
         told.filter(|told| told.webhook == Some(webhook)).unwrap_or_default()
     }
 
-    fn next_notice(&self, open: &Concerns) -> Option<Notice> {
+    /// All that the webhook has yet to hear, the most urgent first.
+    fn notices(&self, open: &Concerns) -> Vec<Notice> {
         if self.webhook.is_none() {
-            return Some(Notice::Greeting);
+            return vec![Notice::Greeting];
         }
         let is_told = |subject| self.open.iter().any(|(told, _)| told == subject);
-        let begun = open.iter().find(|(subject, _)| !is_told(*subject));
-        let over = self.open.iter().find(|(subject, _)| !open.contains_key(subject));
+        let begun = open.iter().filter(|(subject, _)| !is_told(*subject));
+        let over = self.open.iter().filter(|(subject, _)| !open.contains_key(subject));
         begun
             .map(|(subject, concern)| Notice::Begun(subject.clone(), concern.clone()))
-            .or(over.map(|(subject, _)| Notice::Over(subject.clone())))
+            .chain(over.map(|(subject, _)| Notice::Over(subject.clone())))
+            .collect()
     }
 
     fn handle_posted(&mut self, notice: Notice, webhook: Hash) {
@@ -139,6 +150,41 @@ impl Told {
             Notice::Greeting => self.webhook = Some(webhook),
             Notice::Begun(subject, concern) => self.open.push((subject, concern)),
             Notice::Over(subject) => self.open.retain(|(told, _)| *told != subject),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{Router, http::StatusCode, routing::post};
+    use hollowmere_testing::TestCommittee;
+    use serde_json::Value;
+
+    #[tokio::test]
+    async fn a_notice_that_the_chat_refuses_holds_up_no_other() {
+        let (posts, mut posted) = tokio::sync::mpsc::unbounded_channel();
+        let chat = post(async move |body: String| {
+            let event = serde_json::from_str::<Value>(&body).unwrap()["event"].take();
+            let status = if event == "vote" { StatusCode::BAD_REQUEST } else { StatusCode::OK };
+            let _ = posts.send(event);
+            status
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, Router::new().route("/", chat)).into_future());
+
+        let webhook = Webhook::new(&url, &TestCommittee::of(4).founding, None).unwrap();
+        let concern = Concern { what: "what".into(), next_step: "wait".into() };
+        let told =
+            Told { webhook: Some(webhook.id()), open: vec![(Subject::Halt, concern.clone())] };
+        let (_open, seen) = watch::channel([(Subject::Vote("a link".into()), concern)].into());
+        let home = tempfile::tempdir().unwrap();
+        tokio::select! {
+            never = tell(&webhook, told, home.path().join(NOTE), seen) => match never {},
+            events = async { [posted.recv().await.unwrap(), posted.recv().await.unwrap()] } => {
+                assert_eq!(events, ["vote", "halt"]);
+            }
         }
     }
 }

@@ -108,6 +108,18 @@ mod tests {
         assert_eq!(changes(2000, seen), [(0, 1), (1100, 0)]);
     }
 
+    /// journal/bugs/refused-notice-hid-halts.md
+    #[test]
+    #[should_panic(expected = "the other seat's vote is not told")]
+    fn known_issue_a_seat_that_keeps_changing_its_vote_holds_up_no_other_seat_s() {
+        let seen = |second: u64| {
+            let vote = if second < 200 { (second / 10).to_string() } else { "another's".into() };
+            Some(vec![Subject::Vote(vote)])
+        };
+        let open_count = changes(600, seen).last().unwrap().1;
+        assert_eq!(open_count, 1, "the other seat's vote is not told");
+    }
+
     #[test]
     fn a_seat_that_keeps_changing_its_vote_floods_nobody_and_holds_up_no_halt() {
         let seen = |second: u64| {

@@ -2,9 +2,10 @@
 
 use std::{convert::Infallible, fmt, str::FromStr, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use hollowmere_network::Resolver;
 use hollowmere_protocol::{Domain, Founding, Hash};
+use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -55,6 +56,18 @@ pub enum Notice {
     Over(Subject),
 }
 
+/// The webhook is up, and does not want this notice. A chat's filter may dislike its words.
+#[derive(Debug)]
+pub struct Refused(StatusCode);
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "it answers {}", self.0)
+    }
+}
+
+impl std::error::Error for Refused {}
+
 pub struct Webhook {
     client: reqwest::Client,
     url: SecretUrl,
@@ -79,9 +92,24 @@ impl Webhook {
         Domain::named("hollowmere/webhook").hash_encoded(&(self.world, &self.url.0))
     }
 
-    pub async fn post(&self, notice: &Notice) -> anyhow::Result<()> {
+    /// Posts these in turn until the webhook takes one, and returns that. Only a refusal leads on to the next.
+    pub async fn post_one_of(&self, notices: Vec<Notice>) -> anyhow::Result<Notice> {
+        let mut failure = anyhow!("there is no notice");
+        for notice in notices {
+            match self.post(&notice).await {
+                Ok(()) => return Ok(notice),
+                Err(error) if error.is::<Refused>() => failure = error,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(failure)
+    }
+
+    async fn post(&self, notice: &Notice) -> anyhow::Result<()> {
         let request = self.client.post(&self.url.0).timeout(PATIENCE).json(&self.body(notice));
         let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
+        let is_busy = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+        ensure!(is_busy || !status.is_client_error(), Refused(status));
         ensure!(status.is_success(), "it answers {status}");
         Ok(())
     }
