@@ -154,8 +154,8 @@ async fn check_urls(config: &Config, founding: &Founding) -> Finding {
     // A list that is needed has been read already.
     let seats = addresses::read(&config.addresses, founding).unwrap_or_default().0;
     let listed = addresses::for_players(&seats).0.into_iter();
-    let urls =
-        BTreeSet::from_iter(listed.chain(config.follow.clone()).chain(config.indexes.clone()));
+    let named = [&config.follow, &config.indexes, &config.relays, &config.sentries];
+    let urls = BTreeSet::from_iter(listed.chain(named.into_iter().flatten().cloned()));
     let faults = join_all(urls.iter().map(async |url| {
         let error = check_url(url, founding).await.err()?;
         Some(without_passwords(&format!("{url} ({})", error.root_cause())))
@@ -318,6 +318,19 @@ fn judge_open_files(limit: u64, limits: &hollowmere_gateway::Limits) -> Finding 
 #[cfg(test)]
 mod tests {
     use super::{Finding::*, *};
+
+    #[tokio::test]
+    async fn the_url_of_a_relay_is_called() {
+        use clap::{Args, FromArgMatches};
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, axum::Router::new()).into_future());
+        let command = config::Args::augment_args(clap::Command::new("doctor"));
+        let args = config::Args::from_arg_matches(&command.get_matches_from(["doctor"])).unwrap();
+        let config = Config { relays: vec![url.clone()], ..args.load().unwrap() };
+        let finding = check_urls(&config, &hollowmere_testing::TestCommittee::of(4).founding).await;
+        assert!(matches!(&finding, Doubt(text) if text.contains(&url)), "{finding:?}");
+    }
 
     #[test]
     fn each_ailment_is_found_and_comes_with_its_cure() {

@@ -152,6 +152,15 @@ mod tests {
 
     const THREE: &str = "# any order\nwitness-2 [::1]:3\n\nwitness-0 a.example:1 https://a.example/\nwitness-1 10.0.0.1:2\n";
 
+    /// journal/bugs/doctor-did-not-call-relays.md
+    #[test]
+    #[should_panic(expected = "players are given two URLs as one")]
+    fn known_issue_urls_with_a_comma_between_them_do_not_pass_as_one() {
+        let listed = parse("ada a:1 https://east.example,https://west.example").unwrap_or_default();
+        let urls = for_players(&Vec::from_iter(listed.into_values())).0;
+        assert!(!urls.iter().any(|url| url.contains(',')), "players are given two URLs as one");
+    }
+
     #[test]
     fn every_witness_needs_exactly_one_sound_line() {
         let founding = TestCommittee::of(4).founding;

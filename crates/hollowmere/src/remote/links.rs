@@ -8,7 +8,10 @@ use anyhow::Context;
 use axum::{Router, routing::post};
 use bytes::Bytes;
 use futures::future::{join_all, pending, select_ok};
-use hollowmere_network::{links::followers::Link, worth_dialling};
+use hollowmere_network::{
+    links::followers::{Link, Slot},
+    worth_dialling,
+};
 use hollowmere_protocol::{
     Hash, decode, encode,
     keys::{PublicKey, SecretKey},
@@ -49,9 +52,11 @@ impl Remotes {
                 let url = self.url_of(remote, "");
                 match timeout(PATIENCE, self.dial(remote, key, &world)).await {
                     // A stand-in may have taken its place meanwhile.
-                    Ok(Ok(link)) if url == self.url_of(remote, "") => {
+                    Ok(Ok((link, is_new))) if url == self.url_of(remote, "") => {
                         self.links[remote].set(Some(link.clone()));
-                        serve(link.clone());
+                        if is_new {
+                            serve(link.clone());
+                        }
                         link.closed().await;
                     }
                     Ok(Err(error)) => tracing::debug!(remote, "no link: {error:#}"),
@@ -98,10 +103,20 @@ impl Remotes {
         (0..self.urls.len()).map(report).collect()
     }
 
-    async fn dial(&self, remote: usize, key: &SecretKey, world: &Hash) -> anyhow::Result<Link> {
+    /// Also says whether the link is new. Two URLs of one node share one, since a relay keeps only its last.
+    async fn dial(
+        &self,
+        remote: usize,
+        key: &SecretKey,
+        world: &Hash,
+    ) -> anyhow::Result<(Link, bool)> {
         let url = reqwest::Url::parse(&self.url_of(remote, ""))?;
         let offer = self.post(remote, "link", Bytes::new()).await.context("it offers none")?;
         let (expected, port): Offer = decode(&offer)?;
+        let mut others = self.links.iter().filter_map(Slot::get);
+        if let Some(link) = others.find(|link| link.key() == Some(expected)) {
+            return Ok((link, false));
+        }
         let port = port.or(url.port_or_known_default());
         let found = match url.domain() {
             Some(name) => self.resolver.resolve(name).await?,
@@ -112,7 +127,7 @@ impl Remotes {
             address.set_port(port.unwrap_or(address.port()));
             Link::dial((address, expected), key, world)
         });
-        Ok(first_of(calls, CALL_GAP).await?)
+        Ok((first_of(calls, CALL_GAP).await?, true))
     }
 }
 
@@ -135,6 +150,35 @@ async fn first_of<T, E>(
 mod tests {
     use super::*;
     use std::cell::Cell;
+
+    #[tokio::test]
+    async fn two_urls_of_one_node_share_its_link() {
+        let (key, world) = (SecretKey::from_seed(&[1; 32]), Hash::EMPTY);
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let offer = offer_link((key.public(), Some(socket.local_addr().unwrap().port())));
+        let calls =
+            hollowmere_network::links::followers::Listener::new(socket, &key, &world).unwrap();
+        tokio::spawn(async move {
+            let newest = Slot::default();
+            while let Some(call) = calls.next_call().await {
+                newest.set(call.accept().await);
+            }
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, offer).into_future());
+
+        let remotes = Remotes::new([&url, &url]).unwrap();
+        // A starved machine can let a link lapse, and such a try shows nothing.
+        for _ in 0..10 {
+            let Ok((link, _)) = remotes.dial(0, &key, &world).await else { continue };
+            remotes.links[0].set(Some(link));
+            if matches!(remotes.dial(1, &key, &world).await, Ok((_, false))) {
+                return;
+            }
+        }
+        panic!("the second URL made a link of its own each time");
+    }
 
     #[tokio::test]
     async fn a_second_address_is_not_called_while_the_first_has_time_to_answer() {

@@ -40,7 +40,7 @@ pub(super) async fn check_node(config: &Config, founding: &Founding) -> Finding 
         return Finding::Bad(format!("another world's node has {url}; change `listen_admin`"));
     }
     if let Some((kind, remote)) = report.dialled().find(|(_, it)| !it.has_link) {
-        let advice = "start it, and open its `listen_followers` for UDP";
+        let advice = "start it, see whether the line `urls` names it, and open its `listen_followers` for UDP";
         return Finding::Bad(format!("it has no link to the {kind} {}; {advice}", remote.url));
     }
     if let Some(error) = report.status.disk_error() {
