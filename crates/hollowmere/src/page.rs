@@ -31,8 +31,12 @@ const INDEX: &str = "/index.html";
 /// A node keeps the whole page in memory.
 const FOLDER_BYTES_MAX: u64 = 64 << 20;
 
-/// Files by their paths, each of which begins with a slash.
-pub struct Page(BTreeMap<String, Bytes>);
+pub struct Page {
+    /// By their paths, each of which begins with a slash.
+    files: BTreeMap<String, Bytes>,
+    /// A bundler has put a hash of its contents into each asset's name. Nobody knows that of a folder.
+    is_bundled: bool,
+}
 
 pub fn routes() -> Router {
     if FILES.is_empty() { Router::new().route("/", get(NOT_BUILT)) } else { serve(FILES) }
@@ -41,7 +45,8 @@ pub fn routes() -> Router {
 /// Serves each file under its path, and `/index.html` as `/`. A file under `/assets/` is cached for
 /// good, and one that ends in `.gz` is the compressed form of another.
 pub fn serve(files: &'static [(&str, &[u8])]) -> Router {
-    Page(files.iter().map(|&(path, bytes)| (path.into(), bytes.into())).collect()).routes()
+    let files = files.iter().map(|&(path, bytes)| (path.into(), bytes.into())).collect();
+    Page { files, is_bundled: true }.routes()
 }
 
 /// The page in `folder`, or else the program's own if the world is of the program's game.
@@ -56,10 +61,13 @@ pub fn choose(program: Program, game: &str, folder: Option<&Path>) -> anyhow::Re
 impl Page {
     /// Leaves out links and names that begin with a dot, which may lead to what is not meant for players.
     pub fn read(folder: &Path) -> anyhow::Result<Self> {
-        let (mut page, mut room) = (Self(BTreeMap::new()), FOLDER_BYTES_MAX);
-        let read = match folder.join(&INDEX[1..]).is_file() {
-            true => page.add(folder, "", &mut room),
-            false => Err(anyhow::anyhow!("it has no index.html")),
+        let mut page = Self { files: BTreeMap::new(), is_bundled: false };
+        let read = match folder.join(&INDEX[1..]).symlink_metadata() {
+            Ok(about) if about.is_file() => page.add(folder, "", &mut { FOLDER_BYTES_MAX }),
+            Ok(about) if about.is_symlink() => Err(anyhow::anyhow!(
+                "its index.html is a link, and links are not served; copy the files"
+            )),
+            _ => Err(anyhow::anyhow!("it has no index.html")),
         };
         read.map(|()| page)
             .with_context(|| format!("cannot serve {} as the page", folder.display()))
@@ -81,7 +89,7 @@ impl Page {
                 self.add(&entry.path(), &path, room)?;
             } else {
                 *room = room.checked_sub(about.len()).context("it has over 64 MiB")?;
-                self.0.insert(path, fs::read(entry.path())?.into());
+                self.files.insert(path, fs::read(entry.path())?.into());
             }
         }
         Ok(())
@@ -89,8 +97,12 @@ impl Page {
 
     fn routes(self) -> Router {
         let (page, mut routes) = (Arc::new(self), Router::new());
-        for path in page.0.keys().filter(|path| !path.ends_with(".gz")) {
-            let (route, page) = (if path == INDEX { "/" } else { path }, page.clone());
+        let is_twin =
+            |path: &str| path.strip_suffix(".gz").is_some_and(|it| page.files.contains_key(it));
+        let paths = page.files.keys().map(String::as_str);
+        let paths = paths.filter(|&path| !(is_twin(path) || page.is_bundled && path == INDEX));
+        for route in paths.chain(page.files.contains_key(INDEX).then_some("/")) {
+            let page = page.clone();
             let answer =
                 move |uri: Uri, request: HeaderMap| async move { page.answer(&uri, &request) };
             routes = routes.route(route, get(answer));
@@ -100,10 +112,11 @@ impl Page {
 
     pub fn answer(&self, uri: &Uri, request: &HeaderMap) -> Response {
         let path = if uri.path() == "/" { INDEX } else { uri.path() };
-        let Some(bytes) = self.0.get(path) else { return StatusCode::NOT_FOUND.into_response() };
-        // The bundler puts a hash of its contents in each asset's name.
-        let cache =
-            if path.starts_with("/assets/") { "max-age=31536000, immutable" } else { "no-cache" };
+        let Some(bytes) = self.files.get(path) else {
+            return StatusCode::NOT_FOUND.into_response();
+        };
+        let is_hashed = self.is_bundled && path.starts_with("/assets/");
+        let cache = if is_hashed { "max-age=31536000, immutable" } else { "no-cache" };
         let kind = mime_guess::from_path(path).first_raw().unwrap_or("application/octet-stream");
         let headers = [
             (CONTENT_TYPE, kind),
@@ -112,7 +125,7 @@ impl Page {
             (VARY, "accept-encoding"),
         ];
         // The bundler has compressed the files, so that a request costs the witness no processor time.
-        match self.0.get(&format!("{path}.gz")).filter(|_| accepts_gzip(request)) {
+        match self.files.get(&format!("{path}.gz")).filter(|_| accepts_gzip(request)) {
             Some(small) => (headers, [(CONTENT_ENCODING, "gzip")], small.clone()).into_response(),
             None => (headers, bytes.clone()).into_response(),
         }
@@ -132,6 +145,31 @@ fn accepts_gzip(request: &HeaderMap) -> bool {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn each_file_of_a_folder_is_served_and_none_is_cached_for_good() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("assets")).unwrap();
+        let files = ["assets/game.js", "level.json.gz", "index.html"];
+        files.iter().for_each(|file| fs::write(folder.path().join(file), file).unwrap());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(
+            axum::serve(listener, Page::read(folder.path()).unwrap().routes()).into_future(),
+        );
+        let client =
+            crate::remote::http_client(hollowmere_network::Resolver::system(), false).unwrap();
+        for file in files {
+            let answer = client.get(format!("http://{address}/{file}")).send().await.unwrap();
+            assert_eq!(answer.error_for_status_ref().unwrap().headers()[CACHE_CONTROL], "no-cache");
+            assert_eq!(answer.text().await.unwrap(), file);
+        }
+
+        let index = folder.path().join("index.html");
+        fs::remove_file(&index).unwrap();
+        std::os::unix::fs::symlink("level.json.gz", index).unwrap();
+        assert!(format!("{:#}", Page::read(folder.path()).err().unwrap()).contains("is a link"));
+    }
+
     #[test]
     fn a_folder_shows_no_hidden_file_or_link_and_no_name_can_break_the_routes() {
         let home = tempfile::tempdir().unwrap();
@@ -147,7 +185,10 @@ mod tests {
         }
         std::os::unix::fs::symlink(&secret, folder.join("key")).unwrap();
         std::os::unix::fs::symlink(home.path(), folder.join("home")).unwrap();
-        assert_eq!(Vec::from_iter(Page::read(&folder).unwrap().0.keys()), ["/art/a.png", INDEX]);
+        assert_eq!(
+            Vec::from_iter(Page::read(&folder).unwrap().files.keys()),
+            ["/art/a.png", INDEX]
+        );
 
         for (name, length, why) in
             [("{id}", 0, "rename"), ("v1", 0, "the API's"), ("film", FOLDER_BYTES_MAX, "64 MiB")]
