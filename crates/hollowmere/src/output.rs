@@ -49,6 +49,26 @@ pub fn remark(line: fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{}", advised(line));
 }
 
+/// The same JSON, safe for a terminal. Some take U+0080 to U+009F for commands, which JSON need not escape.
+pub fn inert_json(json: &str) -> String {
+    let inert = |letter| match letter {
+        '\u{7f}'..='\u{9f}' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.into(),
+    };
+    json.chars().map(inert).collect()
+}
+
+/// A stranger's text in quotes, with all that is invisible or could steer a terminal escaped.
+/// Unlike `{:?}`, this keeps the marks and joiners that many scripts and emoji are written with.
+pub fn quoted(text: &str) -> String {
+    const KEPT: [char; 4] = ['\'', '\u{200c}', '\u{200d}', '\u{3000}'];
+    let parts = text.split_inclusive(KEPT).map(|part| {
+        let (rest, kept) = part.split_at(part.trim_end_matches(KEPT).len());
+        format!("{}{kept}", rest.escape_debug())
+    });
+    format!("\"{}\"", String::from_iter(parts))
+}
+
 /// Fails if an answer that somebody wanted was lost, as on a full disk.
 pub fn check() -> anyhow::Result<()> {
     FAILURE.get().map_or(Ok(()), |error| Err(anyhow!("cannot write the answer: {error}")))

@@ -12,6 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
     Program,
+    output::inert_json,
     remote::is_url,
     replay::{Differs, Export, Replay, Source, UnstableTicks},
 };
@@ -60,7 +61,10 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
         "--follow needs a witness's or a follower's URL in --from"
     );
     let library = program.library(&founding);
-    let mut source = Source::open(&founding, &args.from)?;
+    let mut source = match args.follow {
+        true => Source::open_to_follow(&founding, &args.from)?,
+        false => Source::open(&founding, &args.from)?,
+    };
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or_else(|| source.newest_in_reach());
     if args.to.is_none() && to < newest {
@@ -257,5 +261,5 @@ fn print_entity(describer: Describer, world: &World, id: EntityId, tick: Tick) {
         "bytes": bytes.map(hex::encode),
         "pages": world.page_hashes(id),
     });
-    println!("{entity:#}");
+    println!("{}", inert_json(&format!("{entity:#}")));
 }

@@ -221,14 +221,15 @@ pub async fn look(visit: &Visit, look: Look) -> anyhow::Result<(Value, String)> 
 async fn letters(lookups: &mut Lookups<'_>) -> anyhow::Result<Vec<(Value, String)>> {
     let own = lookups.own().await?;
     let hidden = lookups.hidden(&own).await?;
-    let mut letters = lookups.letters(&own, &lookups.0.citizen()?.secrets()).await?;
+    let mut letters = lookups.letters(&own, &lookups.0.secrets()?).await?;
     letters.retain(|letter| !hidden.contains(&letter.from));
     let writers = Vec::from_iter(BTreeSet::from_iter(letters.iter().map(|letter| letter.from)));
     let writers = lookups.members(&writers).await?;
     let rows = letters.into_iter().map(|letter| {
         let handle = writers.iter().find(|it| it.id == letter.from).map_or("", |it| &it.handle);
         let text = letter.text.as_ref();
-        let shown = text.map_or("(not written to this key)".into(), |text| format!("{text:?}"));
+        let shown =
+            text.map_or("(not written to this key)".into(), |text| crate::output::quoted(text));
         let value =
             json!({ "tick": letter.tick, "from": letter.from, "handle": handle, "text": text });
         (value, format!("Tick {}, @{handle}: {shown}", letter.tick))

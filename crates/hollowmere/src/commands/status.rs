@@ -37,7 +37,9 @@ const DEAD_S: u64 = 60;
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     match fetch_any(&config::local_url(args.config.load()?.listen_admin)).await? {
-        report if args.json => println!("{}", serde_json::to_string_pretty(&report)?),
+        report if args.json => {
+            println!("{}", crate::output::inert_json(&serde_json::to_string_pretty(&report)?))
+        }
         AnyReport::Node(report) => print!("{}", render(&report)?),
         AnyReport::Relay(report) => print!("{}", report.render()?),
     }

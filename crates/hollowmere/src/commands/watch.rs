@@ -137,7 +137,9 @@ fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
             text.extend(words::crowd(around).map(|crowd| format!("\n  {crowd}")));
         }
         text += &outcomes(&receipts);
-        text.extend(said.iter().map(|(citizen, words)| format!("\n  {citizen} says {words:?}")));
+        text.extend(said.iter().map(|(citizen, words)| {
+            format!("\n  {citizen} says {}", crate::output::quoted(words))
+        }));
         text
     });
 }

@@ -179,7 +179,8 @@ impl Args {
     }
 
     fn write(&self, value: &Value, sentence: impl FnOnce() -> String) -> io::Result<()> {
-        let line = if self.json { value.to_string() } else { sentence() };
+        let line =
+            if self.json { crate::output::inert_json(&value.to_string()) } else { sentence() };
         writeln!(io::stdout(), "{line}")
     }
 }
@@ -224,6 +225,13 @@ impl Visit {
             self.founding.game
         );
         Ok(())
+    }
+
+    /// For opening letters: with the keys of a `replace-key` that was interrupted, and may have applied.
+    pub fn secrets(&self) -> anyhow::Result<Vec<[u8; 32]>> {
+        let citizen = self.citizen()?;
+        let successors = citizen.successors(&self.citizen_path);
+        Ok(successors.iter().chain([citizen]).flat_map(CitizenFile::secrets).collect())
     }
 
     pub fn citizen(&self) -> anyhow::Result<&CitizenFile> {

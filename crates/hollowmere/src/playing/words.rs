@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::output::quoted;
+
 /// Of each kind of thing in reach. Of a kind that is only further off, the nearest is shown.
 const NEAREST_SHOWN: usize = 3;
 
@@ -25,7 +27,7 @@ pub fn plain(value: &impl Serialize) -> String {
         Value::String(word) if word.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_') => {
             word
         }
-        Value::String(text) => format!("{text:?}"),
+        Value::String(text) => quoted(&text),
         Value::Array(items) => Vec::from_iter(items.iter().map(plain)).join("; "),
         Value::Object(fields) => {
             let field =
@@ -65,8 +67,8 @@ pub fn outcome(outcome: &Value) -> String {
 /// A handle stands outside the quotes, where no name can put anything.
 pub fn name(text: &str) -> String {
     match split_name(text) {
-        (name, Some(handle)) => format!("@{} {name:?}", handle.escape_debug()),
-        (name, None) => format!("{name:?}"),
+        (name, Some(handle)) => format!("@{} {}", handle.escape_debug(), quoted(name)),
+        (name, None) => quoted(name),
     }
 }
 
@@ -157,7 +159,7 @@ pub fn surroundings(
             Some(Sight::Speech(_)) if hidden.contains(&id) => continue,
             Some(Sight::Speech(speech)) => {
                 if let Some((.., note)) = things.last_mut() {
-                    *note += &format!(", who says {:?}", speech.text);
+                    *note += &format!(", who says {}", quoted(&speech.text));
                 }
                 continue;
             }

@@ -1,14 +1,35 @@
 //! Keeps a replay at the world's newest tick. Sources that are away cost time, and only a bad tick or a disk ends it.
 
-use std::{convert::Infallible, thread::sleep, time::Duration};
+use std::{convert::Infallible, sync::Arc, thread::sleep, time::Duration};
 
-use hollowmere_protocol::{Tick, TickRecord};
+use hollowmere_protocol::{Founding, Tick, TickRecord};
 use hollowmere_state::Executed;
 
-use super::{Export, Replay, Source, source::Unavailable};
+use super::{
+    Export, Replay, Source,
+    source::{Silent, Unavailable},
+};
 
 /// Between two rounds. Each writes the newest files of an export again.
 const PAUSE: Duration = Duration::from_secs(2);
+
+impl Source {
+    /// As [`Self::open`], but waits for sources that are away, as after a reboot of their machine and this one.
+    pub fn open_to_follow(founding: &Arc<Founding>, locations: &[String]) -> anyhow::Result<Self> {
+        let mut has_said = false;
+        loop {
+            match Self::open(founding, locations) {
+                Err(error) if error.is::<Silent>() => {
+                    if !std::mem::replace(&mut has_said, true) {
+                        eprintln!("Waiting: {error}.");
+                    }
+                    sleep(PAUSE);
+                }
+                opened => return opened,
+            }
+        }
+    }
+}
 
 impl Replay {
     /// As [`Self::run`], without an end. Calls `each_round` whenever all ticks that the source has shown are replayed and readable.

@@ -60,6 +60,18 @@ impl std::fmt::Display for Unavailable {
 
 impl std::error::Error for Unavailable {}
 
+/// All sources are URLs, and none has shown a tick.
+#[derive(Debug)]
+pub(super) struct Silent(String);
+
+impl std::fmt::Display for Silent {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Silent {}
+
 enum Cursor {
     Archive(Box<Reader>),
     Coded(Arc<CodedReader>),
@@ -91,8 +103,7 @@ impl Source {
                 let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
                 ensure!(
                     shown.is_some() || !places.is_empty(),
-                    "{} gave no certified tick {advice}",
-                    urls.join(" or ")
+                    Silent(format!("{} gave no certified tick {advice}", urls.join(" or ")))
                 );
                 newest = newest.max(shown.unwrap_or(Tick(0)));
             }

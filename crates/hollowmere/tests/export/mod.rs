@@ -72,6 +72,24 @@ fn no_row_is_repeated_after_a_kill_that_let_only_some_of_the_newest_files_grow()
     case.expect("replay --from whole --export out --follow", false, "needs a witness's or a");
 }
 
+#[test]
+fn a_following_export_waits_for_a_source_that_is_away_at_its_start() {
+    use std::io::{BufRead, BufReader};
+    let case = Case::new(None);
+    let away = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", away.local_addr().unwrap());
+    let mut export = std::process::Command::new(env!("CARGO_BIN_EXE_hollowmere"))
+        .args(["replay", "--from", &url, "--work", "kept", "--export", "out", "--follow"])
+        .current_dir(case.folder.path())
+        .stderr(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    std::thread::spawn(move || away.incoming().for_each(drop));
+    let said = BufReader::new(export.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    let _ = (export.kill(), export.wait());
+    assert!(said.starts_with("Waiting: "), "{said}");
+}
+
 /// A copy of a running export reads one table after the other.
 #[test]
 fn an_export_that_goes_on_from_a_copy_fills_the_tables_that_were_copied_first() {

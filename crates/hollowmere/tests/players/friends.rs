@@ -150,3 +150,14 @@ async fn an_old_backup_that_meets_a_later_key_keeps_the_key_in_between() {
     let letters = world.run("hollowmere act say Back; hollowmere look letters").await.unwrap();
     assert!(letters.contains("Between"), "{letters}");
 }
+
+#[tokio::test]
+async fn a_name_in_any_script_is_shown_as_written_and_steers_no_terminal() {
+    let world = World::start().await;
+    let (readable, control) = ("हिंदी❤️", '\u{9b}');
+    world.run(&format!("hollowmere join '{readable}{control}' --at $URL")).await.unwrap();
+    let look = async |how| until(async || world.run(how).await.ok()).await;
+    let (words, json) = (look("hollowmere look me").await, look("hollowmere look me --json").await);
+    assert!(json.contains(&format!("{readable}\\u009b")), "{json:?}");
+    assert!(words.contains(&format!("{readable}\\u{{9b}}")), "{words:?}");
+}

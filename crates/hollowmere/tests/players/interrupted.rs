@@ -2,7 +2,7 @@
 
 use crate::{
     coins,
-    world::{World, patiently},
+    world::{World, patiently, until},
 };
 use futures::{SinkExt, StreamExt};
 use hollowmere_client::{Config, Fate, Follow, Player, connect};
@@ -271,4 +271,20 @@ async fn nobody_comes_back_as_a_citizen_that_a_witness_made_with_their_key() {
         let bot = patiently(hollowmere_bot::Bot::rejoin(&world.urls[0], None, id, secret)).await;
         assert!(matches!(bot, Err(hollowmere_bot::Error::Stranger)));
     }
+}
+
+#[tokio::test]
+async fn a_letter_to_the_key_of_an_interrupted_replacement_opens() {
+    let world = World::start().await;
+    let join = "hollowmere join Ada --at $URL; hollowmere act handle ada --at $URL
+export HOLLOWMERE_AT=$URL; hollowmere join Bram --as bram.json; hollowmere act handle bram --as bram.json";
+    world.run(join).await.unwrap();
+    let replacement = interrupt(&world, "act replace-key").await;
+    pass_on(&world, &replacement).await;
+    // So that whichever witness Bram asks has seen the new key.
+    let write = "hollowmere watch --ticks 3 --as bram.json; hollowmere act write ada 'Good morning' --as bram.json";
+    world.run(write).await.unwrap();
+    let look = async || world.run("hollowmere look letters --at $URL").await.ok();
+    let shown = until(async || look().await.filter(|shown| shown.contains("@bram"))).await;
+    assert!(shown.contains("Good morning"), "{shown}");
 }
