@@ -96,7 +96,7 @@ pub fn stop_at_the_first(log_folder: &Path) {
         if is_short {
             report(Some(
                 "the machine is short of threads, memory or open files; raise TasksMax, LimitNPROC \
-                 or LimitNOFILE, or lower `threads`",
+                 or LimitNOFILE, lift LimitAS, or lower `threads`",
             ));
         } else if is_of_links {
             report(Some("the links to other witnesses have failed; report this, and start again"));

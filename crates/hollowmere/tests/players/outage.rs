@@ -81,3 +81,19 @@ async fn watch_tells_the_ticks_that_it_skipped_and_the_receipts_in_them() {
         () = story => {}
     }
 }
+
+/// journal/bugs/gateways-are-never-learned.md
+#[tokio::test]
+#[should_panic(expected = "the citizen file has learned no gateway")]
+async fn known_issue_a_citizen_file_learns_the_gateways_that_its_own_one_names() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let path = world.folder.path().join("citizen.json");
+    let read = || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap();
+    let mut file = read();
+    file["gateways"] = serde_json::json!([world.urls[0]]);
+    fs::write(&path, file.to_string()).unwrap();
+    world.run("hollowmere act say hello").await.unwrap();
+    let known = read()["gateways"].as_array().unwrap().len();
+    assert!(known > 1, "the citizen file has learned no gateway");
+}

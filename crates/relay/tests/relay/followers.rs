@@ -141,3 +141,15 @@ async fn in_a_halt_every_route_answers_as_at_the_witness() {
         }
     }
 }
+
+/// journal/bugs/relay-repeats-its-followers-lie.md
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the relay repeats the lie")]
+async fn known_issue_a_follower_s_false_certificate_reaches_no_player() {
+    let (witness, relayed) = at_tick_5().await;
+    let path = "/v1/ticks/3/receipts/0";
+    let mut lie: Value = get(&witness.serving, path).await.1.parse().unwrap();
+    lie["certificate"]["header"]["tick"] = 4.into();
+    follower_says(&relayed, lie.to_string());
+    assert_ne!(get(&relayed.serving, path).await.1, lie.to_string(), "the relay repeats the lie");
+}

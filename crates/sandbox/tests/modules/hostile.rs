@@ -351,3 +351,19 @@ fn memory_grows_to_256_mib_and_no_further() {
     }
     assert_v8_agrees(&[taped]);
 }
+
+/// journal/bugs/limit-on-address-space.md
+#[test]
+#[should_panic(expected = "GiB of address space")]
+fn known_issue_eight_threads_run_a_module_within_32_gib_of_address_space() {
+    let (module, all) = (load(&handmade("", "")), std::sync::Barrier::new(8));
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| (apply(module, 0), all.wait()));
+        }
+    });
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let size = status.split_once("VmSize:").unwrap().1.split_whitespace().next().unwrap();
+    let gib = size.parse::<u64>().unwrap() >> 20;
+    assert!(gib <= 32, "they hold {gib} GiB of address space");
+}

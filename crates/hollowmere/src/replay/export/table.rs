@@ -204,3 +204,27 @@ fn write<T: DataType>(
     }
     column.write_batch(&values, Some(&is_present), None)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// journal/bugs/duckdb-and-a-growing-file.md
+    #[test]
+    #[should_panic(expected = "a query that has read the footer now finds other bytes")]
+    fn known_issue_a_file_that_grows_keeps_its_earlier_rows_where_they_were() {
+        let folder = tempfile::tempdir().unwrap();
+        let schema = "message ticks { required int64 tick; }";
+        let mut table = Table::open(folder.path().into(), schema).unwrap();
+        let [before, after] = [1, 2].map(|tick| {
+            table.extend(Tick(tick), vec![vec![Cell::Number(tick)]]).unwrap();
+            table.publish(Tick(0), Tick(tick)).unwrap();
+            fs::read(table.path(Tick(0))).unwrap()
+        });
+        // A file ends with its footer, that footer's length, and four magic bytes.
+        let (rest, end) = before.split_last_chunk::<8>().unwrap();
+        let footer_length = u32::from_le_bytes(*end.first_chunk().unwrap()) as usize;
+        let rows = &rest[..rest.len() - footer_length];
+        assert!(after.starts_with(rows), "a query that has read the footer now finds other bytes");
+    }
+}

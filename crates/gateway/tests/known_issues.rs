@@ -1,0 +1,117 @@
+//! Open bugs of gateways and clients. Each test is expected to fail, and names the bug's analysis.
+
+mod stage;
+
+use hollowmere_client::Health;
+use hollowmere_game::{Applied, Call, Context, EntityId, Game, Json, Ledger, Subject};
+use hollowmere_gateway::{Config, Gateway, Limits};
+use parking_lot::Mutex;
+use stage::{
+    Stage,
+    port::Backstage,
+    town::{Mood, Town},
+};
+use std::thread::{self, ThreadId};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+fn assert_no_halt_was_reported(town: &Town) {
+    let misled = town.people.iter().filter(|it| it.healths.contains(&Health::Halted)).count();
+    assert_eq!(misled, 0, "players were told of a halt");
+}
+
+/// journal/bugs/two-relays-make-a-false-halt.md
+#[test]
+#[should_panic(expected = "players were told of a halt")]
+fn the_two_relays_of_a_witness_that_is_cut_off_are_not_taken_for_a_halted_world() {
+    let mut town = Town::new(7, 40, 1);
+    town.run(3500);
+    town.moods[..2].fill(Mood::CutOff(town.stage.newest()));
+    town.run(10_000);
+    assert_no_halt_was_reported(&town);
+}
+
+/// journal/bugs/two-relays-make-a-false-halt.md
+#[test]
+#[should_panic(expected = "players were told of a halt")]
+fn nor_are_those_of_a_dead_witness_by_players_in_line() {
+    let mut town = Town::new(7, 40, 1);
+    town.moods.fill(Mood::Full(7));
+    town.moods[..2].fill(Mood::CatchingUp);
+    town.run(60_000);
+    assert_no_halt_was_reported(&town);
+}
+
+/// journal/bugs/late-ticks-bring-connections.md
+#[test]
+#[should_panic(expected = "connections for 40 players")]
+fn a_tick_that_is_six_seconds_late_costs_a_player_two_connections_at_most() {
+    let mut town = Town::new(7, 40, 1);
+    town.run(3500);
+    let before = town.connects;
+    town.halted_until = town.now + 6000;
+    town.run(6000);
+    let opened = town.connects - before;
+    assert!(opened <= 2 * 40, "{opened} connections for 40 players");
+}
+
+/// journal/full-world.md, "A door that refuses at random"
+#[test]
+#[should_panic(expected = "actions expired in an idle world")]
+fn a_witness_that_says_busy_at_random_makes_no_action_expire() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    (town.moods[0], town.act_every_ms) = (Mood::Fickle, 300);
+    town.run(30_000);
+    town.finish();
+    let expired: usize = town.people.iter().map(|person| person.rejections.len()).sum();
+    assert_eq!(expired, 0, "actions expired in an idle world");
+}
+
+/// Notes the threads on which it describes.
+#[derive(Debug)]
+struct Spy(Mutex<Vec<ThreadId>>);
+
+impl Game for Spy {
+    fn name(&self) -> &'static str {
+        hollowmere_rules::Hollowmere.name()
+    }
+
+    fn version_newest(&self) -> u32 {
+        hollowmere_rules::Hollowmere.version_newest()
+    }
+
+    fn first(&self, _: &Context, _: EntityId, _: &mut dyn Ledger) {}
+
+    fn join(&self, _: &Context, _: EntityId, _: &str, _: &mut dyn Ledger) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn apply(&self, _: &Context, _: &Call, _: &mut dyn Ledger) -> Applied {
+        Applied::default()
+    }
+
+    fn describe(&self, _: &Context, _: Subject) -> Option<Json> {
+        self.0.lock().push(thread::current().id());
+        None
+    }
+}
+
+/// journal/bugs/describe-blocks-the-gateway.md
+#[tokio::test]
+#[should_panic(expected = "the rules ran on the thread that serves players")]
+async fn a_reader_makes_the_rules_describe_on_no_thread_that_serves_players() {
+    static SPY: Spy = Spy(Mutex::new(Vec::new()));
+    let (backstage, _) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
+    let game: &'static dyn Game = &SPY;
+    let gateway = Gateway::new(backstage, Config { game: Some(game.into()), ..Config::default() });
+    let serving = gateway.serve_here(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut reader = TcpStream::connect(serving.address).await.unwrap();
+    reader.write_all(b"GET /v1/entities/0 HTTP/1.0\r\n\r\n").await.unwrap();
+    reader.read_u8().await.unwrap();
+    let (threads, own) = (SPY.0.lock().clone(), thread::current().id());
+    assert!(!threads.is_empty());
+    assert!(!threads.contains(&own), "the rules ran on the thread that serves players");
+}

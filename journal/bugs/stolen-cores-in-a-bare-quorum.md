@@ -1,0 +1,11 @@
+# Stolen cores slow a bare quorum
+
+**Open.** A vote passes through many threads, and each hand-over can meet a core that the host has stopped. No small fix is known. Found by a tester (model).
+
+**How to show it.** Run 7 witnesses, 200 ms apart, with 12,000 players and 30,000 actions a second. On two of them, stop each quarter of the threads by itself for 20 to 150 ms, three quarters of the time. Kill two others. Then 58% of the actions were in time, and the median tick took 1,180 ms. With all threads stopped together it was 84%, and with no stalls 100%. No tick took over 2 s.
+
+**Cause,** inferred from that contrast: the delay is a sum of stalls. Healthy doors refuse too, since the cap follows the slowest survivor, ticks that wait for votes count against it, and dead lanes keep their shares.
+
+**What was tried.** Braking only the witness's own cap cut the refusals by two thirds, and made four ticks late. The changes for [a slow disk](slow-disk-in-a-bare-quorum.md) gave 75% in one run, which is within the spread.
+
+**No test.** The simulator has no threads to stall one by one.
