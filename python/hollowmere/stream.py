@@ -33,15 +33,17 @@ class Stream:
         first_url: str | None,
         on_tick: Callable[[Tick], None],
         on_found: Callable[[Found], None],
-        on_standing: Callable[[Standing], bool],
+        on_standing: Callable[[Standing], None],
         on_error: Callable[[BaseException], None],
     ) -> None:
         """`on_tick` is given each tick that is newer than the last, and may refuse it by raising `Doubt`."""
         self._gateways, self._follow, self._on_tick, self._on_error = gateways, follow, on_tick, on_error
         citizen = follow.citizen if isinstance(follow, layouts.FollowCitizen) else 0
-        self._inquiry = Inquiry(citizen, on_found, on_standing, self._dial_side)
+        self._inquiry = Inquiry(citizen, gateways.founding.record.tick_ms, on_found, on_standing, self._dial_side)
         # Witnesses are asked about these, and `on_found` is given each answer.
         self.gaps = self._inquiry.gaps
+        # So many fates wait for a record that shows them.
+        self.held = 0
         # Of each link, by its last status.
         self._newest: dict[int, int] = {}
         self.clock, self.has_withheld, self.was_put_in_line = Clock(), asyncio.Event(), asyncio.Event()
@@ -113,21 +115,23 @@ class Stream:
     def _ask_about_fates(self) -> None:
         lag = self._newest.get(self._policy.own or 0, 0) - self._last.number if self._last else 0
         lag = 0 if self._policy.is_silent(_now_ms()) else lag
-        if not self._is_closed and self._inquiry.steer(self.own, lag, bool(self._actions), _now_ms()):
+        is_waiting = bool(self._actions or self.held)
+        if not self._is_closed and self._inquiry.steer(bool(self.own), lag, is_waiting, _now_ms()):
             self._tell(Input("unhelpful"))
 
     def _dial_side(self, failed_at: str | None) -> Link | None:
-        """Only in line, and first where the client has its place. After a failure, at the next of all gateways."""
+        """First where the client has its place. After a failure, or a late witness, at the next of all gateways."""
         full_at = self._inquiry.full_at if self._policy.best_line is None else self._urls[self._policy.best_line]
-        if not full_at or not self._usable:
+        place = full_at or (self.own and self.own.url)
+        if not place or not self._usable:
             return None
-        first = self._urls.index(failed_at) + 1 if failed_at else self._urls.index(full_at)
+        first = self._urls.index(failed_at or place) + bool(failed_at or not full_at)
         url = next(url for url in self._urls[first:] + self._urls if url in self._usable)
 
         def handle(event: Event) -> None:
             if event == "lost":
                 self._report_end(link)
-            self._inquiry.handle_side(link, event)
+            self._inquiry.handle_side(link, event, _now_ms())
             self._ask_about_fates()
 
         return (link := self._dial(url, handle))
@@ -169,12 +173,12 @@ class Stream:
                 if not self._last or event.number > self._last.number:
                     self._on_tick(event)
                     self._last = event
-                    self._inquiry.handle_tick(_now_ms())
+                    self._inquiry.handle_tick(event.number, _now_ms())
                 age_ms, lacks, receipts = self._age_ms(event), is_bare(event, self._follow), len(event.receipts)
                 self._tell(Input("tick", number, tick=event.number, age_ms=age_ms, is_bare=lacks, receipts=receipts))
             case Standing() | list():
                 if link is self.own or isinstance(event, list):
-                    self._inquiry.handle_answer(link, event)
+                    self._inquiry.handle_answer(link, event, _now_ms())
                 self._tell(Input("heard", number))
                 self._ask_about_fates()
             case Status(newest):
@@ -210,8 +214,8 @@ class Stream:
             case "hello":
                 link = self._links[output.link]
                 link.greet(self._follow, self._last, self.clock, output.spare_ticks, self._names, self.earlier)
-            case "joined":
-                self._inquiry.handle_joined()
+            case "joined" if self.own:
+                self._inquiry.handle_joined(self.own)
             case "ping":
                 self._links[output.link].ping()
             case "submit":

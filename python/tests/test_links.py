@@ -643,6 +643,70 @@ async def test_a_waiter_asks_elsewhere_if_its_gateway_gives_no_standing(monkeypa
 
 
 @story
+async def test_a_witness_that_claims_ticks_and_answers_nothing_is_asked_past(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    await two_actions_and_no_more_ticks(town, is_in_line=False)
+    town.full = set(town.urls[1:])
+    town.run(2)
+    assert [link.url == town.client.url for link, _ in inquired(town)] == [True, False]
+
+
+@story
+async def test_a_witness_that_answers_no_search_is_asked_past(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    [call], (own, _) = await actions_across_a_gap(town, 1, None), town.links[0]
+    town.run(3)
+    [(side, handle)] = [it for it in inquired(town) if it[0] is not own]
+    handle(Standing(town.newest, b"\xff"))
+    assert side.search.called
+    town.run(3)
+    assert [link.url for link, _ in inquired(town)] == ["http://w0", "http://w2"] and not call.done()
+
+
+@story
+async def test_a_waiter_asks_elsewhere_after_a_standing_that_is_new_but_old(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    last = town.client.tick.number
+    await two_actions_and_no_more_ticks(town, is_in_line=True)
+    [(first, handle)] = inquired(town)
+    handle(Standing(last + 1, record_with(town.client.key or Key(), 0, last)))
+    town.run(3.5)
+    [(second, _)] = inquired(town)
+    assert first.url != second.url
+
+
+@story
+async def test_a_player_whose_ticks_are_ever_older_asks_a_full_gateway(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.stuck_at["http://w0"], town.full = town.newest, set(town.urls[1:])
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    call = asyncio.create_task(town.client.act(b"hello"))
+    await spin()
+    for _ in range(7):
+        town.stuck_at["http://w0"] += 1
+        town.run(2)
+    assert any(link.inquire.called for link, _ in town.links) and not call.done()
+
+
+@story
+async def test_a_fate_that_waits_for_its_record_gets_it_in_line(monkeypatch: pytest.MonkeyPatch) -> None:
+    town = Town(monkeypatch)
+    town.client.key, town.client._follow, town.client.founding.id = Key(), layouts.FollowCitizen(0), bytes(32)
+    call = asyncio.create_task(town.client.act(b"hello"))
+    await spin()
+    body, (own, handle) = town.client._waiting[0].action.body, town.links[0]
+    own.brought += 1
+    handle(replace(tick(own.brought), receipts=[Mock(action=body.id, key=body.key, sequence=body.sequence)]))
+    await spin()
+    town.full = set(town.urls)
+    town.run(3)
+    [(_, handle)] = inquired(town)
+    assert not call.done()
+    handle(Standing(town.newest, record_with(town.client.key, 1, own.brought)))
+    assert (await call).kind == "applied"
+
+
+@story
 async def test_one_search_proves_each_tick_of_many_lives(monkeypatch: pytest.MonkeyPatch) -> None:
     town = Town(monkeypatch)
     [call], (own, handle) = await actions_across_a_gap(town, 1, None), town.links[0]

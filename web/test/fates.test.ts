@@ -50,8 +50,9 @@ async function comeBack(awayTicks: number, ...changes: Partial<Witness>[]): Prom
   await pass(LIMIT_TICKS);
 }
 
-async function pass(ticks: number): Promise<void> {
+async function pass(ticks: number, each = () => {}): Promise<void> {
   for (let i = 0; i < ticks; i++) {
+    each();
     await vi.advanceTimersByTimeAsync(600);
     script.certify();
     script.serve();
@@ -82,6 +83,45 @@ test.each<Partial<Witness>>([{ is: "silent" }, { stuckAt: START }])(
     expect([fates, client.url]).toEqual([[["applied", 1]], "http://w0"]);
   },
 );
+
+test.each([false, true])("fates come in time though the witness answers no question (starved: %s)", async (starves) => {
+  await comeBack(50, { is: "full" }, { isDeaf: true, starves }, { is: "full" });
+  expect(fates.toSorted()).toEqual(BOTH);
+});
+
+test("an answer that comes after a side link has given it is no lie", async () => {
+  await comeBack(50, { is: "full" }, { answerMs: 18_000 }, { is: "full" });
+  script.witnesses[1]!.is = "silent";
+  await pass(LIMIT_TICKS);
+  expect([fates.toSorted(), script.world.gateways.all().length]).toEqual([BOTH, 4]);
+});
+
+test.each(["full", "honest"] as const)("a gateway that is true but ever older holds no fate back (%s)", async (is) => {
+  script.witnesses[0]!.is = is === "full" ? "dead" : is;
+  script.serve();
+  script.witnesses.forEach((witness) => (witness.is = "full"));
+  const slow = script.witnesses.slice(0, is === "full" ? 3 : 1);
+  let count = 0;
+  await pass(20 + LIMIT_TICKS, () => {
+    const stuckAt = START + 1 + Math.floor(count++ / 4);
+    slow.forEach((witness) => Object.assign(witness, { is, stuckAt }));
+  });
+  expect(fates.toSorted()).toEqual(BOTH);
+});
+
+test("a fate that waits for its record gets it in line", async () => {
+  const own = script.witnesses[0]!;
+  script.witnesses.forEach((witness) => (witness.is = witness === own ? "honest" : "full"));
+  await pass(25);
+  Object.assign(own, { trails: true, isDeaf: true });
+  const [hasReceipt, fate] = [vi.fn(), vi.fn()];
+  client.on("tick", ({ outcomes }) => outcomes.length > 0 && hasReceipt());
+  client.act({ type: "say", text: "again" }).then(fate, () => {});
+  for (let i = 0; i < 20 && hasReceipt.mock.calls.length === 0; i++) await pass(1);
+  expect([hasReceipt.mock.calls.length, fate.mock.calls.length]).toEqual([1, 0]);
+  await comeBack(0, { is: "full" });
+  expect(fate).toHaveBeenCalledWith(expect.objectContaining({ type: "applied" }));
+});
 
 test("a far client has its fates in time though each tick of their lives must be proved", async () => {
   script.changes = { allowance: { spent: 0, at: START + 120 } };

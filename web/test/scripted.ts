@@ -145,6 +145,10 @@ export interface Witness {
   starves?: boolean;
   /** It refuses inquiries, as 0.2.0 does. */
   isOld?: boolean;
+  /** It takes questions about fates, and answers none. */
+  isDeaf?: boolean;
+  /** How long it takes to answer one, if not as long as the others. */
+  answerMs?: number;
   /** It says so before it answers a hello. */
   isCrowded?: boolean;
   /** What it says of every action. */
@@ -277,7 +281,7 @@ export class ScriptedWorld {
           return this.#answer(link, { type: "standing", certificate, record: record! });
         }
         if (request.type === "ping") return this.#pong(link, request.number);
-        if (request.type === "record") return void (link.wantsRecord = true);
+        if (request.type === "record") return void (link.wantsRecord = !link.witness.isDeaf);
         if (request.type === "filler") return void this.fillers++;
         // As a gateway of the release before lean scenes does.
         if (request.type === "lean" || request.type === "inquire") {
@@ -326,8 +330,9 @@ export class ScriptedWorld {
   }
 
   #answer(link: Link, reply: Reply): void {
-    if (link.witness.is === "silent") return;
-    setTimeout(() => this.links.has(link) && link.handlers.frame(encode(Reply, reply)), this.recallMs);
+    if (link.witness.is === "silent" || link.witness.isDeaf) return;
+    const delayMs = link.witness.answerMs ?? this.recallMs;
+    setTimeout(() => this.links.has(link) && link.handlers.frame(encode(Reply, reply)), delayMs);
   }
 
   #knock(link: Link, body: ActionBody): void {

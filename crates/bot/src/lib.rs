@@ -19,7 +19,7 @@ use hollowmere_protocol::{
     keys::PublicKey,
 };
 use rules::{Citizen, Failure, Outcome, Params, Sight, Tile, Verb};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -294,7 +294,10 @@ impl Bot {
             && self.player.client().seen().is_some_and(|seen| seen.is_record_behind)
         {
             self.player.ask_for_record();
-            next_tick(&mut self.player).await?;
+            // No event tells of a record that comes without its tick.
+            let tick =
+                tokio::time::timeout(Duration::from_millis(200), next_tick(&mut self.player));
+            tick.await.unwrap_or(Ok(()))?;
         }
         let client = self.player.client();
         if let Some((_, record)) = client.record_ahead().or_else(|| client.seen()?.record.as_ref())

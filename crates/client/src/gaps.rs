@@ -141,11 +141,6 @@ impl Gaps {
         self.sought.iter().all(Sought::is_long)
     }
 
-    /// Whether any number is sought.
-    pub fn may_hold_any(&self) -> bool {
-        self.sought.iter().any(|sought| sought.number.is_some())
-    }
-
     /// One question serves all numbers that are in the same pass through the same gap.
     pub fn question(&self) -> Option<Question> {
         let first = self.sought.iter().min_by_key(|it| it.rank())?;

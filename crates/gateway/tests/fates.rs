@@ -178,12 +178,66 @@ fn a_false_answer_convicts_its_gateway() {
     }
 }
 
-/// Known issue: see `journal/fates-without-ticks.md`.
 #[test]
-#[should_panic(expected = "the fates are late")]
 fn a_player_has_its_fates_in_time_though_its_witness_answers_no_search() {
     let mut town = deaf_town(2, 30_000);
     // The dead connection was at the first.
     let moods = [Mood::Honest, Mood::Forgetful, Mood::Forgetful, Mood::Forgetful];
     assert!(settles_within(&mut town, moods, LIMIT_MS), "the fates are late");
+}
+
+#[test]
+fn an_answer_that_comes_after_a_side_link_has_given_it_is_no_lie() {
+    let mut town = deaf_town(2, 30_000);
+    while town.people[0].ticks_skipped == 0 {
+        settles_within(&mut town, [Mood::Honest; 4], 10);
+    }
+    let (own, mut moods) = (town.people[0].client.gateway().unwrap(), [Mood::Full(5000); 4]);
+    for mood in [Mood::Paused, Mood::Honest] {
+        moods[own] = mood;
+        assert!(settles_within(&mut town, moods, 9000));
+    }
+    let person = &town.people[0];
+    assert_eq!((&*person.troubles, person.client.gateway()), (&[Trouble::Closed][..], Some(own)));
+}
+
+#[test]
+fn a_witness_that_claims_ticks_and_answers_nothing_holds_no_fate_back() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(4000);
+    let full = Mood::Full(5000);
+    settles_within(&mut town, [Mood::Claiming, full, full, full], 10_000);
+    town.people[0].act(&say("anybody?"), town.now).unwrap();
+    assert!(settles_within(&mut town, [Mood::Claiming, full, full, full], LIMIT_MS));
+}
+
+#[test]
+fn a_line_whose_standings_are_true_but_old_holds_no_fate_back() {
+    let (mut town, full) = (deaf_town(9, 30_000), Mood::Full(5000));
+    assert!(settles_within(&mut town, [Mood::FullAndSlow, full, full, full], LIMIT_MS));
+}
+
+#[test]
+fn a_witness_whose_ticks_are_true_but_old_holds_no_fate_back() {
+    let (mut town, full) = (Town::new(4, 1, 1), Mood::Full(5000));
+    town.act_every_ms = 0;
+    town.run(4000);
+    settles_within(&mut town, [Mood::Slow, full, full, full], 30_000);
+    let action = town.people[0].act(&say("anybody?"), town.now).unwrap();
+    town.smuggle(action);
+    assert!(settles_within(&mut town, [Mood::Slow, full, full, full], LIMIT_MS));
+}
+
+#[test]
+fn a_record_that_is_asked_for_comes_in_line() {
+    let mut town = deaf_town(0, 30_000);
+    // As after a receipt in a tick that came without the record.
+    let last = town.people[0].client.seen().unwrap().tick();
+    settles_within(&mut town, [Mood::Reminiscing(last + 2); 4], 1000);
+    assert!(town.people[0].client.seen().unwrap().is_record_behind);
+    town.people[0].client.ask_for_record();
+    settles_within(&mut town, [Mood::Dead; 4], 20);
+    settles_within(&mut town, [Mood::Full(5000); 4], LIMIT_MS);
+    assert!(town.people[0].client.record_ahead().is_some());
 }

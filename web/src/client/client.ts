@@ -561,6 +561,7 @@ export class GameClient<T extends Types> extends Emitter<ClientEvents<T>> {
   #release(recordTick: number): void {
     for (const { tick, release } of this.#held) if (tick <= recordTick) release();
     this.#held = this.#held.filter(({ tick }) => tick > recordTick);
+    this.#stream.awaitsRecord = this.#held.length > 0;
   }
 
   #endAsOutdated(tick: number, cause: unknown): void {

@@ -27,24 +27,25 @@ impl Client {
         if seen.record.as_ref().is_some_and(|(proved_in, _)| *proved_in == tick) {
             self.unrecorded.clear();
         }
-        (self.seen_at, self.inquiry.full_at) = (now.instant, None);
+        self.seen_at = now.instant;
+        self.inquiry.wants_record &= seen.is_record_behind;
+        self.note_lag(tick, now);
         self.note_age(self.age(tick, now));
         self.events.push_back(Event::Tick(seen.clone()));
         self.settle(tick, &seen.receipts, now);
     }
 
-    /// Takes the citizen's record in a tick that the stream may not have come to. Returns whether that is news.
-    pub(super) fn look_ahead(&mut self, tick: Tick, record: Bytes, now: Now) -> bool {
-        let last = self.last_tick().expect("an action was signed");
+    /// Takes the citizen's record in a tick that the stream may not have come to.
+    pub(super) fn look_ahead(&mut self, tick: Tick, record: Bytes, now: Now) {
+        let last = self.last_tick().expect("an action or a tick has come first");
         if tick <= self.standing.as_ref().map_or(last, |(known, _)| last.max(*known)) {
-            return false;
+            return;
         }
         let pending = self.pending.iter().map(|it| (last.max(it.looked_through) + 1, &it.action));
         self.ahead.open_ahead(tick, &record, pending);
         self.pending.iter_mut().for_each(|pending| pending.looked_through = tick);
-        self.standing = Some((tick, record));
+        (self.standing, self.inquiry.wants_record) = (Some((tick, record)), false);
         self.settle(tick, &[], now);
-        true
     }
 
     /// `receipts` are the citizen's in `tick`.

@@ -1,7 +1,7 @@
 //! The questions by which fates come without their ticks: `docs/reference/protocol.md`, "Fates without ticks".
 //!
-//! They go to the own witness. A client that stands in line has none, or one that brings nothing. It opens a *side link*
-//! for them, which says no hello and is no part of the policy.
+//! They go to the own witness. A client that has none, or one that is late with them, also asks on a *side link*, which
+//! says no hello and is no part of the policy. A gateway that is late there is replaced by the next.
 
 use super::{Client, small};
 use crate::{
@@ -26,28 +26,50 @@ const BEHIND_TICKS: u64 = 10;
 /// Most streams catch up and most searches end within the first of these, and so cost no inquiry.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_secs(4);
+/// A gateway is late once it has owed a fresh standing, or the next stride of a search, for so long.
+const PATIENCE: Duration = Duration::from_millis(2500);
+/// An older standing is true, but leaves too little of a fate's time.
+const FRESH_TICKS: u64 = 5;
+/// So many side links in a row are replaced in haste. If more fail, it is likely the world or our own line that is slow.
+const HASTY_MAX: u32 = 3;
 /// The policy counts its links from 1.
 const FIRST_SIDE_LINK: u32 = 1 << 31;
 
 #[derive(Default)]
 pub(super) struct Inquiry {
-    open: Option<Open>,
-    /// Since when the own witness has had such questions.
+    /// Since when the own witness has had a search.
     searching_since: Option<Instant>,
+    /// Of the next inquiry at the own witness, and of the next side link.
     due_at: Option<Instant>,
-    /// The last link that has sent a standing, and so takes searches.
-    searcher: Option<LinkId>,
+    side_due_at: Option<Instant>,
+    wake_at: Option<Instant>,
     side: Option<Side>,
     side_count: u32,
-    /// The gateway at which a side link has last failed, since the client had a witness.
+    /// The gateway at which a side link has last failed since the client had a witness, and how many have in a row.
     failed_at: Option<Gateway>,
-    /// The last gateway that has said to wait, since the last tick.
+    failures: u32,
+    /// The last gateway that has said to wait since the last timely tick, and from when the stream counts as stuck.
     pub full_at: Option<Gateway>,
+    stuck_at: Instant,
+    /// When tick 0 would have come, by the monotonic clock and the quickest tick so far.
+    origin_ms: Option<i64>,
+    /// Whether the caller waits for a record that the last tick lacks.
+    pub wants_record: bool,
+}
+
+/// What one link was asked.
+#[derive(Default)]
+pub(super) struct Asked {
+    open: Option<Open>,
+    /// Whether it has sent a standing.
+    takes_searches: bool,
+    /// Since when it owes a fresh standing, and the next stride of a search.
+    standing_since: Option<Instant>,
+    stride_since: Option<Instant>,
 }
 
 /// The open question.
 struct Open {
-    link: LinkId,
     from: Tick,
     through: Tick,
     /// Whether it is about ticks that the stream has not come to.
@@ -58,36 +80,60 @@ struct Side {
     link: LinkId,
     gateway: Gateway,
     since: Instant,
-    has_answered: bool,
+    asked: Asked,
 }
 
 impl Inquiry {
     pub fn handle_joined(&mut self) {
         (self.searching_since, self.failed_at, self.full_at) = (None, None, None);
+        self.failures = 0;
     }
 
     pub fn is_side(&self, link: LinkId) -> bool {
         self.side.as_ref().is_some_and(|side| side.link == link)
     }
+
+    fn side_late_at(&self) -> Option<Instant> {
+        let Side { since, asked, .. } = self.side.as_ref()?;
+        let patience = if self.failures < HASTY_MAX { PATIENCE } else { RECALL_TIME_MAX };
+        match asked.takes_searches {
+            true => asked.stride_since.map(|since| since + patience),
+            false => Some(*since + PAUSE),
+        }
+    }
 }
 
 impl Client {
     pub(super) fn inquiry_due_at(&self) -> Instant {
-        let Inquiry { side, due_at, full_at, .. } = &self.inquiry;
-        let can_ask = self.helper().is_some() || self.policy.best_line().or(*full_at).is_some();
-        let doubt_at = full_at.map(|_| self.seen_at + PAUSE).filter(|&at| self.now.instant < at);
         // An action that was signed since the last input.
-        let due_at = due_at.or_else(|| self.lacks_fates().then_some(self.now.instant));
-        match side {
-            Some(side) => side.since + if side.has_answered { RECALL_TIME_MAX } else { PAUSE },
-            None => due_at.filter(|_| can_ask).or(doubt_at).unwrap_or(Instant::MAX),
+        if self.inquiry.due_at.is_none() && self.lacks_fates() {
+            return self.now.instant;
+        }
+        self.inquiry.wake_at.unwrap_or(Instant::MAX)
+    }
+
+    /// By how many ticks one that comes now is behind the present, by the client's own count.
+    fn lag(&mut self, tick: Tick, now: Now) -> u64 {
+        let tick_ms = u64::from(self.founding.tick_ms);
+        let origin_ms = small(now.instant.as_ms()) - small(tick.0.saturating_mul(tick_ms));
+        // The millisecond is for a clock that runs fast.
+        let least_ms = self.inquiry.origin_ms.map_or(origin_ms, |least| origin_ms.min(least + 1));
+        self.inquiry.origin_ms = Some(least_ms);
+        origin_ms.abs_diff(least_ms) / tick_ms
+    }
+
+    pub(super) fn note_lag(&mut self, tick: Tick, now: Now) {
+        if self.lag(tick, now) < BEHIND_TICKS {
+            (self.inquiry.full_at, self.inquiry.stuck_at) = (None, now.instant + PAUSE);
+        } else {
+            self.inquiry.stuck_at = now.instant;
         }
     }
 
-    /// The own link, unless it has neither brought a tick for long nor claims any, and the client has found no place elsewhere.
+    /// The own link, unless it neither brings timely ticks nor claims any, and the client has found no place elsewhere.
     fn helper(&self) -> Option<LinkId> {
         let (own, now) = (self.policy.own()?.0, self.now.instant);
-        let is_stuck = self.inquiry.full_at.is_some() && now >= self.seen_at + PAUSE;
+        let is_stuck = self.inquiry.full_at.is_some() && now >= self.inquiry.stuck_at;
         let has_ticks = self.is_behind(own) && !self.policy.is_silent(small(now.as_ms()));
         (!is_stuck || has_ticks).then_some(own)
     }
@@ -97,9 +143,16 @@ impl Client {
         wire.is_some_and(|(wire, last)| wire.newest.since(last) >= BEHIND_TICKS)
     }
 
-    /// Whether actions wait for ticks that the stream does not bring.
+    /// Whether actions wait for ticks, or the caller for a record, that the stream does not bring.
     fn lacks_fates(&self) -> bool {
-        !self.pending.is_empty() && self.helper().is_none_or(|own| self.is_behind(own))
+        let is_open = !self.pending.is_empty() || self.inquiry.wants_record;
+        is_open && self.helper().is_none_or(|own| self.is_behind(own))
+    }
+
+    fn asked(&mut self, link: LinkId) -> &mut Asked {
+        let side = self.inquiry.side.as_mut().filter(|side| side.link == link);
+        let wire = self.wires.iter_mut().find(|wire| wire.id == link).map(|wire| &mut wire.asked);
+        side.map(|side| &mut side.asked).or(wire).expect("the link is open")
     }
 
     pub(super) fn ask_about_fates(&mut self, now: Now) {
@@ -107,73 +160,118 @@ impl Client {
             self.tell(Input::Unhelpful, now);
         }
         let own = self.helper();
-        if let Some(side) = &self.inquiry.side {
-            let has_searches = self.ahead.may_hold_any() || self.gaps.may_hold_any();
-            if own.is_some() || self.pending.is_empty() || side.has_answered && !has_searches {
+        let own_late_at = self.ask_own(own, now);
+        self.ask_aside(own.is_some(), own_late_at, now);
+        let Inquiry { due_at, side_due_at, full_at, stuck_at, .. } = self.inquiry;
+        let stuck_at = full_at.map(|_| stuck_at);
+        let times = [due_at, side_due_at, stuck_at, own_late_at, self.inquiry.side_late_at()];
+        self.inquiry.wake_at = times.into_iter().flatten().filter(|&at| now.instant < at).min();
+    }
+
+    /// Returns from when the own witness is late.
+    fn ask_own(&mut self, own: Option<LinkId>, now: Now) -> Option<Instant> {
+        let lacks_fates = self.lacks_fates();
+        let is_slow =
+            own.is_some_and(|own| self.search(own, now) && !self.asked(own).takes_searches);
+        let due_at = self.inquiry.due_at.unwrap_or(now.instant + FIRST_PAUSE);
+        self.inquiry.due_at = (is_slow || lacks_fates).then_some(due_at);
+        let own = own?;
+        if self.inquiry.due_at.is_some_and(|at| now.instant >= at) {
+            self.inquiry.due_at = Some(now.instant + PAUSE);
+            self.wire(own).into_iter().for_each(|wire| wire.has_inquired = true);
+            self.asked(own).standing_since.get_or_insert(now.instant);
+            self.request(own, &Request::Inquire(self.follow().viewer()));
+        }
+        let asked = self.asked(own);
+        asked.standing_since.take_if(|_| !lacks_fates);
+        asked.standing_since.into_iter().chain(asked.stride_since).min().map(|at| at + PATIENCE)
+    }
+
+    fn ask_aside(&mut self, has_own: bool, own_late_at: Option<Instant>, now: Now) {
+        let mut actions = self.pending.iter().map(|pending| &pending.action);
+        let is_sought = actions.any(|it| self.ahead.may_hold(it) || self.gaps.may_hold(it));
+        let is_alone = !has_own || own_late_at.is_some_and(|at| now.instant >= at);
+        let is_wanted = is_alone && (is_sought || self.lacks_fates());
+        if let Some(Side { link, asked, .. }) = &self.inquiry.side {
+            if asked.takes_searches && !is_sought {
+                self.close_side(asked.standing_since.is_some());
+            } else if !is_wanted {
                 self.close_side(false);
-            } else if now.instant >= self.inquiry_due_at() {
+            } else if self.inquiry.side_late_at().is_some_and(|at| now.instant >= at) {
                 self.close_side(true);
+            } else if asked.takes_searches {
+                self.search(*link, now);
             }
         }
-        let side = self.inquiry.side.as_ref().filter(|side| side.has_answered);
-        if let Some(link) = own.or(side.map(|side| side.link)) {
-            self.search(link, now);
-        }
-        let is_slow = self.inquiry.open.is_some() && own.is_some() && own != self.inquiry.searcher;
-        if !is_slow && !self.lacks_fates() {
-            self.inquiry.due_at = None;
-            return;
-        }
-        self.inquiry.due_at.get_or_insert(now.instant + FIRST_PAUSE);
-        if self.inquiry.side.is_none() && now.instant >= self.inquiry_due_at() {
-            self.inquiry.due_at = Some(now.instant + PAUSE);
-            let Some(own) = own else { return self.open_side(now) };
-            self.wire(own).into_iter().for_each(|wire| wire.has_inquired = true);
-            self.request(own, &Request::Inquire(self.follow().viewer()));
+        let first_at = if has_own { now.instant } else { now.instant + FIRST_PAUSE };
+        self.inquiry.side_due_at = is_wanted.then(|| self.inquiry.side_due_at.unwrap_or(first_at));
+        if self.inquiry.side.is_none()
+            && self.inquiry.side_due_at.is_some_and(|at| now.instant >= at)
+        {
+            self.open_side(now);
         }
     }
 
-    fn search(&mut self, link: LinkId, now: Now) {
-        if self.inquiry.open.as_ref().is_some_and(|open| open.link == link) {
-            return;
+    /// Asks the next question, unless the link owes an answer. Returns whether it now does.
+    fn search(&mut self, link: LinkId, now: Now) -> bool {
+        if self.asked(link).open.is_some() {
+            return true;
         }
-        let ahead = self.ahead.question();
+        let (ahead, is_own) = (self.ahead.question(), self.is_own(link));
         let Some(question) = ahead.or_else(|| self.gaps.question()) else {
-            (self.inquiry.open, self.inquiry.searching_since) = (None, None);
-            return;
+            self.asked(link).stride_since = None;
+            self.inquiry.searching_since.take_if(|_| is_own);
+            return false;
         };
         let (Question { from, through, every_tick }, citizen) = (question, self.follow().viewer());
-        let (through, request) = if self.inquiry.searcher == Some(link) {
+        let asked = self.asked(link);
+        let (through, request) = if asked.takes_searches {
             (through, Request::Search { citizen, from, through, every_tick })
         } else {
             let through = if every_tick { from } else { through };
             (through, Request::Recall { from, through })
         };
-        self.inquiry.open = Some(Open { link, from, through, is_ahead: ahead.is_some() });
-        if self.is_own(link) {
+        asked.open = Some(Open { from, through, is_ahead: ahead.is_some() });
+        asked.stride_since.get_or_insert(now.instant);
+        if is_own {
             self.inquiry.searching_since.get_or_insert(now.instant);
         }
         self.request(link, &request);
+        true
     }
 
     /// First where the client has its place. A gateway that does not help is followed by the next of all.
     fn open_side(&mut self, now: Now) {
+        let after = |gateway| self.policy.gateway_after(gateway);
+        let place = self.policy.best_line().or(self.inquiry.full_at);
         let gateway = match self.inquiry.failed_at {
-            Some(failed) => self.policy.gateway_after(failed),
-            None => self.policy.best_line().or(self.inquiry.full_at),
+            _ if place.is_none() && self.gateway().is_none() => None,
+            Some(failed) => after(failed),
+            None => place.or_else(|| after(self.gateway()?)),
         };
         let Some(gateway) = gateway else { return };
         let link = LinkId(FIRST_SIDE_LINK | self.inquiry.side_count);
+        let asked = Asked { standing_since: Some(now.instant), ..Asked::default() };
         self.inquiry.side_count = self.inquiry.side_count.wrapping_add(1);
-        self.inquiry.side = Some(Side { link, gateway, since: now.instant, has_answered: false });
+        self.inquiry.side_due_at = Some(now.instant + PAUSE);
+        self.inquiry.side = Some(Side { link, gateway, since: now.instant, asked });
         self.commands.push_back(Command::Connect { link, gateway });
     }
 
     pub(super) fn close_side(&mut self, has_failed: bool) {
-        let Some(Side { link, gateway, .. }) = self.inquiry.side.take() else { return };
+        let Some(Side { link, gateway, since, .. }) = self.inquiry.side.take() else { return };
         self.commands.push_back(Command::Close { link });
-        if has_failed {
-            self.inquiry.failed_at = Some(gateway);
+        let inquiry = &mut self.inquiry;
+        if !has_failed {
+            inquiry.failures = 0;
+            return;
+        }
+        (inquiry.failed_at, inquiry.failures) = (Some(gateway), inquiry.failures.saturating_add(1));
+        if inquiry.failures <= HASTY_MAX {
+            inquiry.side_due_at = Some(since);
+        } else {
+            // In a halt all gateways stand still, and the own witness is as good as any.
+            inquiry.full_at = None;
         }
     }
 
@@ -210,16 +308,12 @@ impl Client {
         let cache = self.config.certificates.as_deref();
         let certified = verify_certificate(certificate, &self.founding, cache)?;
         record.verify(citizen, &certified.header).map_err(|_| Lie::Record)?;
-        if self.is_own(link) || self.inquiry.is_side(link) {
-            self.inquiry.searcher = Some(link);
-        }
-        let is_news = self.lacks_fates() && self.look_ahead(certified.tick(), record.record, now);
-        if let Some(side) = self.inquiry.side.as_mut().filter(|side| side.link == link) {
-            side.has_answered = true;
-            // A gateway that stands still could answer for ever. In a halt all do, and the own witness is as good.
-            if !is_news {
-                (self.inquiry.failed_at, self.inquiry.full_at) = (Some(side.gateway), None);
-            }
+        let is_fresh = self.lag(certified.tick(), now) < FRESH_TICKS;
+        let asked = self.asked(link);
+        asked.takes_searches = true;
+        asked.standing_since.take_if(|_| is_fresh);
+        if self.lacks_fates() {
+            self.look_ahead(certified.tick(), record.record, now);
         }
         Ok(())
     }
@@ -231,13 +325,16 @@ impl Client {
         found: Vec<Recalled>,
         now: Now,
     ) -> Result<(), Lie> {
-        let open = self.inquiry.open.take_if(|open| open.link == link);
-        let Open { mut from, through, is_ahead, .. } = open.ok_or(Lie::Malformed)?;
+        let Open { mut from, through, is_ahead } =
+            self.asked(link).open.take().ok_or(Lie::Malformed)?;
         let (citizen, cache) = (self.follow().viewer(), self.config.certificates.as_deref());
-        for (tick, receipts) in verify_found(found, from..=through, citizen, &self.founding, cache)?
-        {
+        let ticks = verify_found(found, from..=through, citizen, &self.founding, cache)?;
+        let has_stridden =
+            ticks.iter().any(|(tick, _)| tick.0 - tick.0 % RECALL_STRIDE_TICKS >= from.0);
+        self.asked(link).stride_since.take_if(|_| has_stridden);
+        for (tick, receipts) in ticks {
             let gaps = if is_ahead { &mut self.ahead } else { &mut self.gaps };
-            if gaps.is_long() && tick.0 - tick.0 % RECALL_STRIDE_TICKS >= from.0 {
+            if has_stridden && gaps.is_long() {
                 self.inquiry.searching_since = None;
             }
             if gaps.handle_answer(from, tick, &receipts) && !is_ahead {

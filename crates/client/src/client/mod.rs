@@ -41,6 +41,7 @@ struct Wire {
     has_answered: bool,
     /// Whether it may still refuse an inquiry.
     has_inquired: bool,
+    asked: inquiry::Asked,
     /// By its last status.
     newest: Tick,
     /// Whether it was asked for the citizen's record, and has sent none since.
@@ -234,8 +235,11 @@ impl Client {
         self.tell(Input::Add { gateway }, self.now);
     }
 
-    /// A stream that trails a full link brings the citizen's record only after this call, and then once.
+    /// A stream that trails a full link brings the citizen's record only after this call, and then once. If the stream
+    /// ends first, it comes as [`Self::record_ahead`], with no event.
     pub fn ask_for_record(&mut self) {
+        let is_behind = self.seen.as_ref().is_some_and(|seen| seen.is_record_behind);
+        self.inquiry.wants_record = is_behind && self.record_ahead().is_none();
         if let Some((own, _)) = self.policy.own()
             && self.wire(own).is_some_and(|wire| !std::mem::replace(&mut wire.owes_record, true))
         {
@@ -340,6 +344,7 @@ impl Client {
                     skip_from,
                     has_answered: false,
                     has_inquired: false,
+                    asked: inquiry::Asked::default(),
                     newest: Tick(0),
                     owes_record: false,
                     fillers_owed: 0,

@@ -76,6 +76,12 @@ pub enum Mood {
     FullAndOld,
     /// It has the shortest line, and no tick after the first.
     FullAndCutOff,
+    /// It has the shortest line, and gets one tick in two seconds.
+    FullAndSlow,
+    /// It gets one tick in two seconds.
+    Slow,
+    /// As [`Self::Starved`], and it ignores every question about fates.
+    Claiming,
     /// It says that it is crowded before each status and update.
     Crowded,
 }
@@ -84,7 +90,7 @@ impl Mood {
     fn line(self) -> Option<u32> {
         match self {
             Self::Full(ahead) => Some(ahead),
-            Self::FullAndOld | Self::FullAndCutOff => Some(0),
+            Self::FullAndOld | Self::FullAndCutOff | Self::FullAndSlow => Some(0),
             _ => None,
         }
     }
@@ -274,6 +280,7 @@ impl Town {
         let newest = match mood {
             Mood::CutOff(tick) | Mood::Reminiscing(tick) => tick,
             Mood::FullAndCutOff => Tick(1),
+            Mood::Slow | Mood::FullAndSlow => Tick(self.now / 2000 + 4),
             Mood::Stale(ticks) => self.stage.newest().saturating_sub(ticks),
             _ => self.stage.newest(),
         };
@@ -376,7 +383,7 @@ impl Town {
                     }
                 })
             }));
-            match session.take_question() {
+            match session.take_question().filter(|_| !matches!(mood, Mood::Claiming)) {
                 Some(Question::Standing(citizen)) => {
                     let newest = recent.newest().unwrap().certified.tick();
                     replies.extend(std::iter::from_fn(|| session.poll_handover()));
@@ -399,7 +406,7 @@ impl Town {
         if matches!(mood, Mood::SlowToStart(ms) if now < wire.opened_at + ms) {
             return replies;
         }
-        let is_starved = matches!(mood, Mood::Starved | Mood::StarvedLiar(_));
+        let is_starved = matches!(mood, Mood::Starved | Mood::StarvedLiar(_) | Mood::Claiming);
         while !is_starved && !matches!(replies.last(), Some(Reply::Goodbye(_))) {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
