@@ -40,4 +40,5 @@ A search cost a round trip for each tick with receipts, and for each tick at all
 - A fate can now come before its tick. The client then has a record that shows it.
 - Those who ask can take an eighth of a full link from the rounds, shared among networks.
 - Replaying a gap reads history where a skip read none, though only on a link that made the skip wait six ticks.
-- A gateway that takes searches and never answers still costs its player 10 s before it is left.
+- A gateway that is late costs its player [2.5 to 4 s](bugs/a-late-gateway-holds-fates-back.md), and then the next is asked.
+- Searches need no place, so [strangers can fill a relay's link to its witness](bugs/searches-fill-a-relays-link.md) with them.

@@ -19,7 +19,7 @@ use hollowmere_protocol::{
     keys::PublicKey,
 };
 use rules::{Citizen, Failure, Outcome, Params, Sight, Tile, Verb};
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -295,9 +295,16 @@ impl Bot {
         {
             self.player.ask_for_record();
             // No event tells of a record that comes without its tick.
-            let tick =
-                tokio::time::timeout(Duration::from_millis(200), next_tick(&mut self.player));
-            tick.await.unwrap_or(Ok(()))?;
+            poll_fn(|context| {
+                let tick = pin!(next_tick(&mut self.player)).poll(context);
+                match tick {
+                    Poll::Pending if self.player.client().record_ahead().is_some() => {
+                        Poll::Ready(Ok(()))
+                    }
+                    tick => tick,
+                }
+            })
+            .await?;
         }
         let client = self.player.client();
         if let Some((_, record)) = client.record_ahead().or_else(|| client.seen()?.record.as_ref())

@@ -2,12 +2,18 @@
 
 use crate::{
     rig::{Relayed, Witness, get, http, patiently, sender, until},
-    stage::{Stage, say},
+    stage::{Stage, port::Raw, say},
 };
 use futures::{FutureExt, future::join_all};
 use hollowmere_gateway::{Feed, Limits, Lookup, LookupAnswer, Upstream, json::SignedAction};
-use hollowmere_protocol::{Tick, encode};
+use hollowmere_protocol::{
+    Tick,
+    api::{Reply, Request},
+    encode,
+};
 use hollowmere_relay::Phase;
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 const CITIZENS: u32 = 40;
 
@@ -44,6 +50,29 @@ async fn a_tick_is_read_once_for_all_who_wait_for_it_however_old_it_is() {
         let count = std::mem::take(&mut *witness.backstage.wanted.lock()).len();
         assert!(count <= 2 * 63, "63 ticks from {first} on were read {count} times");
     }
+}
+
+/// Known issue: see `journal/bugs/searches-fill-a-relays-link.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the witness has sent")]
+async fn a_search_that_finds_nothing_costs_the_witness_about_one_proof() {
+    let (_witness, relayed) = aged().await;
+    let sent = Arc::new(Mutex::new(0));
+    let counted = sent.clone();
+    *relayed.tap.tamper.lock() = Some(Box::new(move |answer| *counted.lock() += answer.len()));
+    let (mut stranger, mut from, through) =
+        (Raw::open(&relayed.serving).await, Tick(100), Tick(199));
+    let proof = loop {
+        stranger.send(Request::Search { citizen: 1, from, through, every_tick: false }).await;
+        let Some(Reply::Found(mut found)) = stranger.reply().await else { panic!("no answer") };
+        let last = found.pop().unwrap();
+        from = last.certificate.header.tick + 1;
+        if from > through {
+            break encode(&last).len();
+        }
+    };
+    let sent = *sent.lock();
+    assert!(sent <= 8 * proof, "the witness has sent {sent} bytes for a proof of {proof}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
