@@ -245,14 +245,17 @@ fn a_record_that_is_asked_for_comes_in_line() {
 /// Known issue: see `journal/bugs/a-late-gateway-holds-fates-back.md`.
 #[test]
 #[should_panic(expected = "the fates are late")]
-fn a_player_has_its_fates_in_time_though_the_first_seven_gateways_answer_nothing() {
+fn a_player_has_its_fates_in_time_though_only_one_of_thirteen_gateways_helps() {
     let mut town = Town::new(13, 1, 1);
     town.act_every_ms = 0;
     town.run(4000);
-    town.moods.fill(Mood::Claiming);
-    town.moods[7..].fill(Mood::Full(5000));
+    town.moods.fill(Mood::Dead);
+    town.run(20);
+    town.moods.fill(Mood::FullAndOld);
+    town.moods[6] = Mood::Full(5000);
     town.run(10_000);
-    town.people[0].act(&say("anybody?"), town.now).unwrap();
+    let action = town.people[0].act(&say("anybody?"), town.now).unwrap();
+    town.smuggle(action);
     town.run(LIMIT_MS);
     assert_eq!(town.people[0].client.waiting(), 0, "the fates are late");
 }
