@@ -6,7 +6,7 @@
 
 use hollowmere_witness::LaneLoad;
 
-/// Demands include headroom, so at the usual peak the lane's actions may be about 1.5 times the median's.
+/// Demands include headroom, so the lane's actions may be about 1.45 times the median's.
 const SLACK: f64 = 1.4;
 /// The weight of the newest tick in each average.
 const NEWEST: f64 = 0.25;

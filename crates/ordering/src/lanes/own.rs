@@ -17,9 +17,17 @@ use std::{collections::VecDeque, sync::Arc};
 /// A lane is left out once so many final cuts in a row have named none of its batches in flight.
 /// That is 10 s on the clock, and longer than it takes to replace a leader who censors.
 const LEFT_OUT_CUTS: u32 = 16;
-/// All lanes together keep this part of the cap in reserve. Without any, lanes that take all they can get
-/// would leave the others no room for chance. With more, a busy lane would refuse work that the cap has room for.
+/// A shortage that lasts so many cuts is the load's. A briefer one is a burst, in which a busy lane needs its headroom.
+const TIGHT_CUTS: u32 = 8;
+/// Under a tight cap, all lanes together keep only this part of it in reserve. Without any, lanes that take all they can
+/// get would leave the others no room for chance. With more, a busy lane would refuse work that the cap has room for.
 const HEADROOM_PART: usize = 12;
+
+/// Actions come at random, so a tick's work varies by about twice its square root. Four times that also
+/// gives a busy lane more of the spare room when the load rises.
+fn ample_headroom(work: usize) -> usize {
+    8 * work.isqrt()
+}
 
 pub struct OwnLane {
     founding: Arc<EpochFounding>,
@@ -32,8 +40,10 @@ pub struct OwnLane {
     share: usize,
     /// Whether the final cut had room for the first batch that it left out.
     is_held_up: bool,
-    /// Whether the lanes of the final cut demand more than its cap.
-    is_cap_short: bool,
+    /// In how many final cuts in a row the lanes have demanded more than the cap.
+    short_count: u32,
+    /// From [`TIGHT_CUTS`] of those on, until the cap has room for every lane's [`ample_headroom`] again.
+    is_cap_tight: bool,
     /// Whether the door has turned players away since `peak` last faded.
     was_full: bool,
     /// How many final cuts in a row have named none of the batches in flight.
@@ -84,7 +94,8 @@ impl OwnLane {
             final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
-            is_cap_short: false,
+            short_count: 0,
+            is_cap_tight: false,
             was_full: false,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
@@ -149,7 +160,10 @@ impl OwnLane {
     }
 
     fn headroom(&self, cap: u32) -> usize {
-        even_share(&self.founding, cap) / HEADROOM_PART
+        match self.is_cap_tight {
+            true => even_share(&self.founding, cap) / HEADROOM_PART,
+            false => ample_headroom(self.peak),
+        }
     }
 
     /// Those in flight, oldest first.
@@ -189,8 +203,8 @@ impl OwnLane {
         if self.admitted.0 != tick {
             let faded = self.peak * 7 / 8;
             self.peak = if std::mem::take(&mut self.was_full) {
-                faded.max(even_share(&self.founding, cap) - self.headroom(cap))
-            } else if self.is_cap_short {
+                faded.max(even_share(&self.founding, cap).saturating_sub(self.headroom(cap)))
+            } else if self.short_count > 0 {
                 // Room for a backlog that is gone is taken from a lane that still has one.
                 faded.min(self.admitted.1.max(self.peak / 2))
             } else {
@@ -235,8 +249,11 @@ impl OwnLane {
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
         self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
-        let demanded: usize = cut.demands.iter().map(|it| it.work as usize).sum();
-        self.is_cap_short = demanded > shares::cap(&self.founding, &cut.demands);
+        let works = || cut.demands.iter().map(|it| it.work as usize);
+        let (demanded, cap) = (works().sum::<usize>(), shares::cap(&self.founding, &cut.demands));
+        self.short_count = if demanded > cap { self.short_count.saturating_add(1) } else { 0 };
+        self.is_cap_tight = self.short_count >= TIGHT_CUTS
+            || self.is_cap_tight && demanded + works().map(ample_headroom).sum::<usize>() > cap;
         self.final_tick = cut.closed;
         self.final_cap = demand.cap;
         self.share = share;
