@@ -18,3 +18,4 @@ The old rules asked whether a gateway gave signs of life, and each had a way aro
   A device whose monotonic clock stood still in a sleep takes standings for that much younger, until it has had a fresh one.
 - **Tests.** In `crates/gateway/tests/fates.rs`, the three that end in `holds_no_fate_back`, and `a_player_has_its_fates_in_time_though_its_witness_answers_no_search`, which had been expected to fail.
   In `web/test/fates.test.ts`, "the witness answers no question" and "true but ever older". In `python/tests/test_links.py`, the two that end in `is_asked_past` and the two after them. All were seen failing without the fix.
+  `a_player_has_its_fates_in_time_though_only_one_of_thirteen_gateways_helps` is expected to fail.

@@ -203,6 +203,8 @@ async def test_an_action_is_proved_applied_though_no_tick_comes(dev: Dev) -> Non
 @story
 async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: Dev, monkeypatch: Any) -> None:
     monkeypatch.setattr("hollowmere.policy.links.SPARE_TICKS", 0)
+    # A side link would bring the fate before the skip.
+    monkeypatch.setattr("hollowmere.inquiry.PATIENCE_MS", 10**9)
     async with (
         cheat_before(dev.url.rstrip("/")) as cheat,
         World.open(dev.url) as outside,
