@@ -299,11 +299,16 @@ fn a_witness_whose_history_hangs_still_gives_the_present_and_is_left_in_the_end(
     town.run(100);
     let connects = town.connects;
     town.people[0].act(&say("good morning"), town.now).unwrap();
-    town.run(8000);
+    town.run(2000);
     let person = &town.people[0];
     assert!(matches!(person.waits[..], [..=1200]) && person.client.health() == Health::Live);
     assert_eq!((town.connects, person.client.waiting()), (connects, 2));
-    town.finish();
+    // One side link brings the old fates.
+    town.run(6000);
+    let person = &town.people[0];
+    assert!(person.troubles.is_empty() && person.client.health() == Health::Live);
+    assert_eq!((town.connects, person.client.waiting()), (connects + 1, 0));
+    town.run(6000);
     assert_eq!((town.people[0].waits.len(), town.people[0].troubles.len()), (3, 1));
 }
 
