@@ -602,3 +602,44 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [upload calls an amendment off](bugs/upload-calls-an-amendment-off.md) | `amend` hid that a vote can call an adopted amendment off | fixed |
 | [uploads passed a relay](bugs/uploads-passed-a-relay.md) | strangers' uploads passed a relay, and filled its witness's link | fixed |
 | [votes on a hidden log](bugs/votes-on-a-hidden-log.md) | a witness voted on a hidden log | fixed |
+| [a fate waits for its record in line](bugs/a-fate-waits-for-its-record-in-line.md) | in line, `act()` hung though the client had the receipt | fixed |
+| [a late answer taken for a lie](bugs/a-late-answer-taken-for-a-lie.md) | after a stall, an honest gateway's answer was taken for a lie | fixed |
+| [a late gateway holds fates back](bugs/a-late-gateway-holds-fates-back.md) | one bad gateway could hold a player's fates back for ever | fixed |
+| [archive alarm outlasted its error](bugs/archive-alarm-outlasted-its-error.md) | an archive's alarm outlasted a failed refill | fixed |
+| [copied export lacked actions](bugs/copied-export-lacked-actions.md) | an export that went on from a copy lacked actions for good | fixed |
+| [copied note made a full archive](bugs/copied-note-made-a-full-archive.md) | a seat that copied in a full archive's files became one, in silence | fixed |
+| [cut archive was called whole](bugs/cut-archive-was-called-whole.md) | `doctor` called a half-copied archive whole | fixed |
+| [describe blocks the gateway](bugs/describe-blocks-the-gateway.md) | a module's `describe` blocks the gateway | open |
+| [doctor did not call relays](bugs/doctor-did-not-call-relays.md) | `doctor` did not call relays' URLs, and blamed UDP | fixed |
+| [duckdb and a growing file](bugs/duckdb-and-a-growing-file.md) | duckDB fails on an export that is kept current | open |
+| [empty cache name meant here](bugs/empty-cache-name-meant-here.md) | an empty `XDG_CACHE_HOME` meant the current folder | fixed |
+| [folder of a page was served wrongly](bugs/folder-of-a-page-was-served-wrongly.md) | a page's folder was served wrongly | fixed |
+| [follower ignored second urls](bugs/follower-ignored-second-urls.md) | a follower used only the first URL of each seat | fixed |
+| [following export needed its source](bugs/following-export-needed-its-source.md) | a following export ended if its source was away at its start | fixed |
+| [full disk looked like opening](bugs/full-disk-looked-like-opening.md) | with a full log disk, `status` said that the witness was reading it | fixed |
+| [full log blocked a new archive](bugs/full-log-blocked-a-new-archive.md) | a full log blocked the replacement of the archive whose death had filled it | fixed |
+| [gateways are never learned](bugs/gateways-are-never-learned.md) | citizen files and running bots never learn new gateways | open |
+| [hand overs in the log were not read](bugs/hand-overs-in-the-log-were-not-read.md) | `verify` and a start ignored the hand-overs in the log | fixed |
+| [in area worked before it was charged](bugs/in-area-worked-before-it-was-charged.md) | `in_area` worked before it was charged | fixed |
+| [late ticks bring connections](bugs/late-ticks-bring-connections.md) | a late tick brings a storm of connections | open |
+| [letters stayed shut after an interruption](bugs/letters-stayed-shut-after-an-interruption.md) | letters stayed shut after an interrupted `replace-key` | fixed |
+| [limit on address space](bugs/limit-on-address-space.md) | a limit on address space passes the start, and then crashes the node | open |
+| [line beside a narrow link](bugs/line-beside-a-narrow-link.md) | players stand in line beside a link that has room | open |
+| [moved key was never synced](bugs/moved-key-was-never-synced.md) | a power cut after a move emptied the key and its notes | fixed |
+| [old state made the archive missing](bugs/old-state-made-the-archive-missing.md) | a state from a backup made the true archive "missing" | fixed |
+| [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | open |
+| [refused notice hid halts](bugs/refused-notice-hid-halts.md) | one refused notice kept later halts from being posted | fixed |
+| [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | open |
+| [relay under two urls](bugs/relay-under-two-urls.md) | two URLs of one relay broke its link several times a second | fixed |
+| [reserve was never taken again](bugs/reserve-was-never-taken-again.md) | a witness that once started on a full disk never took its reserve | fixed |
+| [restart ended on unreadable settings](bugs/restart-ended-on-unreadable-settings.md) | a witness that restarted itself ended if it could not read its settings | fixed |
+| [returning witnesses end the patience](bugs/returning-witnesses-end-the-patience.md) | returning witnesses end a bare quorum's patience too soon | open |
+| [searches fill a relays link](bugs/searches-fill-a-relays-link.md) | strangers' searches fill a witness's link to its relay | open |
+| [sentries blamed the newcomer](bugs/sentries-blamed-the-newcomer.md) | in a halt, sentries ended a join with a false reason | fixed |
+| [sentry does not share a full lane](bugs/sentry-does-not-share-a-full-lane.md) | behind a sentry a full lane is not shared | open |
+| [sentry named no other gateway](bugs/sentry-named-no-other-gateway.md) | a sentry without an address list stranded its players | fixed |
+| [small logs after a long halt](bugs/small-logs-after-a-long-halt.md) | small logs after a long halt | open |
+| [stolen cores in a bare quorum](bugs/stolen-cores-in-a-bare-quorum.md) | stolen cores slow a bare quorum | open |
+| [strangers text in the terminal](bugs/strangers-text-in-the-terminal.md) | `--json` passed controls to the terminal, and plain output garbled many scripts | fixed |
+| [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | open |
+| [verify refused true answers](bugs/verify-refused-true-answers.md) | `verify` called an honest witness's entities false | fixed |

@@ -20,7 +20,16 @@ The first three rows are the tester's, on real processes with 6,000 actions a se
 | As it was | 4.3% | 1.2% |
 | The engine waits only for syncs that hold its own vote | 100% | 47% |
 | That, and no early writes while a sync takes over 25 ms | | 99.4% |
-| **The engine never waits, and early writes scale with the sync** | | RESULT150 |
+| **The engine never waits, and early writes scale with the sync** | | 99.7% |
+
+On a quiet machine, in turn, at 150 ms on 8 cores (50e60266 against 596d918f, three runs each):
+
+| | In time | Median tick, ms | Ticks over 2 s, of 50 | Connections a second | Its cores waited for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 6.0, 2.4, 5.5% | 3,653, 3,806, 3,798 | 47 each | about 1,490 | 6, 56, 104 |
+| After | 99.8, 99.7, 99.7% | 906, 912, 908 | 0 | about 50 | 29, 37, 23 |
+
+The waits cover a run of `box-peak` too. One earlier run on four cores, beside builds, gave 95.2%. The two changes were not measured apart here.
 
 Waiting only for votes still leaves two syncs a view in the engine, so its queue returns at 300 ms. It also needs a flag from the signer to the journal. Starting a lagging engine afresh would end the queue, but a start is the most delicate thing that a witness does.
 
