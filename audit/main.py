@@ -123,7 +123,7 @@ def main():
         if arguments.story:
             judged = {promise: verdict for promise, verdict in judged.items() if verdict[0]}  # a few stories may not touch them all
         results += [(f"{promise.__name__} ({title})", not complaints) for promise, (_, complaints) in judged.items()]
-        if arguments.short and not arguments.story:
+        if arguments.short and not arguments.story and not evidence.events["stuck"]:
             results += selftest.doctored(record, evidence, title)
         if plan.traders and not arguments.story and not evidence.events["stuck"]:
             results += selftest.doctored_facts(evidence, selftest.GAME_FACTS)

@@ -223,8 +223,14 @@ impl World {
     async fn start(home: TempDir, program: &str) -> Self {
         let mut dev = Self::spawn_dev(&home, program);
         let mut output = BufReader::new(dev.stdout.take().unwrap()).lines();
-        let first_line = output.next_line().await.unwrap().unwrap();
-        let address = first_line.rsplit(' ').next().unwrap();
+        // The follower of a killed `dev` may still hold its folder, and the new one's end is told first.
+        let address = loop {
+            let line = output.next_line().await.unwrap().unwrap();
+            println!("{line}");
+            if let Some(address) = line.strip_prefix("Play at ") {
+                break address.to_owned();
+            }
+        };
         while !output.next_line().await.unwrap().unwrap().starts_with("tick") {}
         let (sender, lines) = mpsc::unbounded_channel();
         tokio::spawn(async move {

@@ -263,7 +263,7 @@ async fn the_owner_calls_off_a_thiefs_cold_key_although_the_thiefs_copy_has_the_
         custody => panic!("the thief has won: {custody:?}"),
     })
     .await;
-    assert!(ada.log().contains("calling that off"));
+    ada.logs("calling that off").await;
     signs_on(&thief).await;
 }
 

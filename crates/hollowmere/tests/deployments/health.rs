@@ -23,7 +23,7 @@ async fn a_witness_whose_log_disk_hangs_is_not_ready_until_it_signs_again() {
     ada.reaches_phase("stalled").await;
     assert_eq!(ada.admin("/ready").await.unwrap().0, 503);
     ada.is_refused("hollowmere doctor", "FIX   node        it is stalled").await;
-    assert!(ada.log().contains("now Stalled"));
+    ada.logs("now Stalled").await;
     disk.stop(Signal::KILL).await;
     signs_on(ada).await;
     ada.reaches_phase("signing").await;

@@ -112,7 +112,7 @@ fn run(command: &mut Command) {
 /// Whether witness 0 has such a file open.
 fn holds(world: &World, name: &str) -> bool {
     let process = world.nodes[0].process_id();
-    assert!(!crate::ending::has_ended(process), "it has ended");
+    assert!(crate::ending::end_of(process).is_none(), "it has ended");
     let open = fs::read_dir(format!("/proc/{process}/fd")).unwrap().flatten();
     open.flat_map(|it| fs::read_link(it.path())).any(|it| it.ends_with(name))
 }

@@ -27,7 +27,7 @@ async fn a_stop_is_clean_at_every_moment_of_a_start() {
         has_begun(&world);
         // The links make their first calls just after that line.
         while step % 2 == 1 && !world.nodes[0].has_logged("started") {
-            assert!(!crate::ending::has_ended(world.nodes[0].process_id()));
+            assert!(crate::ending::end_of(world.nodes[0].process_id()).is_none());
             thread::yield_now();
         }
         thread::sleep(Duration::from_micros(500 * step));
@@ -46,7 +46,7 @@ async fn a_stop_that_comes_as_a_witness_starts_afresh_ends_it_cleanly() {
         until("a start", async || world.nodes[0].report().await).await;
         shell(&world, 0, &format!("mv data/state moved-{step}"));
         while !world.nodes[0].has_logged("program afresh") {
-            assert!(!crate::ending::has_ended(world.nodes[0].process_id()));
+            assert!(crate::ending::end_of(world.nodes[0].process_id()).is_none());
             thread::sleep(Duration::from_micros(200));
         }
         thread::sleep(Duration::from_millis(step * step));

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use crate::{
-    ending::has_ended,
+    ending::end_of,
     room::can_trace,
     world::{World, until},
 };
@@ -26,7 +26,7 @@ async fn a_panic_in_a_thread_that_reads_handshakes_costs_only_a_restart() {
         strace.args(["-qq", "-o/dev/null", "-einject=/epoll_p?wait:error=EBADF", "-p"]);
         let mut strace = strace.arg(thread.unwrap().file_name()).spawn().unwrap();
         until("the end of the process", async || strace.try_wait().unwrap()).await;
-        until("its exit", async || has_ended(process).then_some(())).await;
+        until("its exit", async || end_of(process)).await;
         assert!(world.nodes[0].has_logged(&format!("thread '{name}'")));
         world.kill_unless_ended(0);
         world.start(0);

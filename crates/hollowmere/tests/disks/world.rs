@@ -280,8 +280,7 @@ impl Node {
     async fn admin(&self, path: &str) -> Option<reqwest::Response> {
         let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
         let answer = client.get(format!("http://{}{path}", self.admin)).send().await;
-        let has_ended = self.process.as_ref().is_some_and(|it| crate::ending::has_ended(it.id()));
-        assert!(!has_ended, "the node in {} ended unasked", self.folder.display());
+        crate::ending::assert_runs(self.process.as_ref().map(|it| it.id()), &self.folder);
         answer.ok()
     }
 

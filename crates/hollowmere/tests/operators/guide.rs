@@ -148,11 +148,14 @@ impl Person {
         fs::read_to_string(self.folder.join("log")).unwrap_or_default()
     }
 
+    /// The log has a thread of its own, so a line may come after the state that it tells of.
+    pub async fn logs(&self, words: &str) {
+        until(words, async || self.log().find(words)).await;
+    }
+
     pub async fn admin(&self, path: &str) -> Option<(u16, Value)> {
         let answer = get(&format!("http://{}{path}", self.admin)).await;
-        let has_ended =
-            self.process.as_ref().and_then(Child::id).is_some_and(crate::ending::has_ended);
-        assert!(!has_ended, "the process in {} ended unasked", self.folder.display());
+        crate::ending::assert_runs(self.process.as_ref().and_then(Child::id), &self.folder);
         answer
     }
 

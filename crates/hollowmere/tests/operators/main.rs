@@ -196,7 +196,7 @@ async fn witnesses_that_lack_a_version_stop_at_its_tick_and_say_why(operators: &
             operator.admin("/status").await.unwrap().1["status"]["attested"].as_u64().unwrap()
                 < first_tick
         );
-        assert!(operator.log().contains(&why));
+        operator.logs(&why).await;
     }
 }
 
