@@ -643,3 +643,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [strangers text in the terminal](bugs/strangers-text-in-the-terminal.md) | `--json` passed controls to the terminal, and plain output garbled many scripts | fixed |
 | [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | open |
 | [verify refused true answers](bugs/verify-refused-true-answers.md) | `verify` called an honest witness's entities false | fixed |
+| [tests that raced on a crowded machine](bugs/tests-that-raced-on-a-crowded-machine.md) | tests that raced on a crowded machine | fixed |

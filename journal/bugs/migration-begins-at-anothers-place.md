@@ -11,5 +11,5 @@
   `status` shows a migration that is under way or cut off.
 - **Cost.** One more read of a record in each tick. Entities that a migration has already skipped need a new version's migration.
 - **Tests.** `from_upgrade_4_a_migration_visits_every_entity_whatever_was_cut_off_before_it`, and `no_migration_may_begin_at_anothers_place_…` for the refusal.
-- **A tester got past the first refusal.** It judged only the migration that ran at the vote, and a queued one that the module lacked was under way by its first tick. While a migration runs, a module must now have every one from there to its own last. That also refuses some that would do no harm, until the migration ends or the world has the upgrade.
+- **A tester got past the first refusal.** It judged only the migration that ran at the vote, and a queued one that the module lacked was under way by its first tick. While a migration runs, a module must now have every one from there to its own last. That also refuses some that would do no harm, until the migration ends or the world has the upgrade. The new case in `candidate.rs` was not run without the fix. The tester's script failed before it, and passes with it.
 - **Tests.** `from_upgrade_4_a_migration_visits_every_entity_whatever_was_cut_off_before_it`, and `no_migration_may_begin_at_anothers_place_…` for the refusal. Both were seen to fail with the fix undone.

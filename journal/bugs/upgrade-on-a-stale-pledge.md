@@ -17,5 +17,5 @@
 - **Cost.** A seat that went back and then died holds the upgrade up like any old seat, until those who saw it restart. A seat that dies while it withholds does too. A follower has no links, so it names the missing pledges, and 0.2.0's `status` counts the withholding seats as old.
 - **What remains.** A seat that goes back within the 16 ticks of the last pledge's life, or that no new build has seen since, is shut out until it upgrades again. A quorum had the new build when that pledge was signed.
 - **Tests.** `an_upgrade_waits_for_seats_that_have_pledged_and_gone_back` in the simulator, and `a_seat_pledges_only_while_it_sees_a_quorum_…`. The tester's trial passes on real witnesses, with 6df7ebea and with 0.2.0 as the older build.
-- **A tester broke the first fix.** A killed process's link lingers for 5 s, and its successor pledges sooner. If those two seats then had no link, one took the other for gone back, for good. A sighting now dates from the link's start, or from 8 s before its end: `the_link_of_a_killed_old_build_does_not_outweigh_its_successors_pledge`.
+- **A tester broke the first fix.** A killed process's link lingers for 5 s, and its successor pledges sooner. If those two seats then had no link, one took the other for gone back, for good. A sighting now dates from the link's start, or from 8 s before its end: `the_link_of_a_killed_old_build_does_not_outweigh_its_successors_pledge`. That test was not run without the fix. The tester's script failed before it, and passes with it.
 - **Tests.** `an_upgrade_waits_for_seats_that_have_pledged_and_gone_back` in the simulator, and `a_seat_pledges_only_while_it_sees_a_quorum_…`. Both were seen to fail with the fix undone. The tester's trial passes on real witnesses, with 6df7ebea and with 0.2.0 as the older build.
