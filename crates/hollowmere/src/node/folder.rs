@@ -4,6 +4,7 @@
 //! is read. So a label that is itself damaged is written again, and never keeps a witness down.
 
 pub mod foreign;
+mod logs;
 mod names;
 mod place;
 mod way;
@@ -30,6 +31,8 @@ use serde::{Deserialize, Serialize};
 const FORMAT: u32 = 2 + Upgrade::NEWEST.0 as u32;
 /// The first whose builds all note the disks above their folders.
 const FORMAT_WITH_NOTES: u32 = 3;
+/// The first whose builds check a labelled folder against that note.
+const FORMAT_WITH_CHECKS: u32 = 6;
 const LABEL_FILE: &str = "label";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -85,4 +85,25 @@ mod tests {
         fs::write(&rotated.path, "").unwrap();
         assert!(rotated.read().is_err());
     }
+
+    /// Known issue: see `journal/bugs/the-keys-disk-is-not-held.md`.
+    #[test]
+    #[should_panic(expected = "the note went by the folder's name")]
+    fn known_issue_the_tick_beside_the_key_stays_in_the_keys_folder() {
+        let home = tempfile::tempdir().unwrap();
+        let (point, disk) = (home.path().join("key"), home.path().join("disk"));
+        fs::create_dir(&point).unwrap();
+        let founding = TestCommittee::of(4).founding;
+        let key = founding.witnesses[0].ed25519;
+        let note = NoteFile::of_tick(&point.join("witness.key"), founding.id(), key);
+        note.write(1).unwrap();
+        // To a path, this is what an unmount does.
+        fs::rename(&point, disk).unwrap();
+        fs::create_dir(&point).unwrap();
+        note.write(2).unwrap();
+        assert!(
+            fs::read_dir(&point).unwrap().next().is_none(),
+            "the note went by the folder's name"
+        );
+    }
 }

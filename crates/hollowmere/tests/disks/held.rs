@@ -23,13 +23,13 @@ use crate::{
 };
 
 /// A file system of its own, which keeps its files while it is not mounted at a node.
-struct Disk {
+pub struct Disk {
     _mounted: Mount,
     folder: TempDir,
 }
 
 impl Disk {
-    fn new() -> Option<Self> {
+    pub fn new() -> Option<Self> {
         let folder = tempfile::tempdir().unwrap();
         Some(Self { _mounted: Mount::of_memory(folder.path(), "128m")?, folder })
     }
@@ -41,7 +41,7 @@ impl Disk {
         Some(disk)
     }
 
-    fn mount(&self, world: &World, folder: &str) -> Mount {
+    pub fn mount(&self, world: &World, folder: &str) -> Mount {
         bind(self.folder.path(), &path(world, folder))
     }
 }
@@ -50,11 +50,21 @@ fn bind(from: &Path, to: &Path) -> Mount {
     Mount::at(to, &["--bind", "--make-private", from.to_str().unwrap()]).unwrap()
 }
 
-fn path(world: &World, folder: &str) -> PathBuf {
+pub fn path(world: &World, folder: &str) -> PathBuf {
     world.nodes[0].folder.join(folder)
 }
 
-async fn is_refused(world: &mut World) {
+/// Gives witness 0's log or state the label of an earlier build.
+pub fn label_as_of(world: &World, holds: &str, format: u32) {
+    let (id, witness) = (world.founding.id(), world.founding.witnesses[0].ed25519);
+    let witness = (holds == "log").then_some(witness);
+    let json =
+        serde_json::json!({ "format": format, "holds": holds, "world": id, "witness": witness });
+    let sum = Domain::named("hollowmere/folder-label").hash(json.to_string().as_bytes());
+    fs::write(path(world, &format!("data/{holds}/label")), format!("{json}\n{sum}\n")).unwrap();
+}
+
+pub async fn is_refused(world: &mut World) {
     fs::write(path(world, "log"), "").unwrap();
     world.start(0);
     let node = &world.nodes[0];
@@ -66,7 +76,7 @@ async fn is_refused(world: &mut World) {
     world.kill_unless_ended(0);
 }
 
-async fn archives_tick_1(world: &World, archive: &str) {
+pub async fn archives_tick_1(world: &World, archive: &str) {
     let verify = format!("hollowmere verify --from {archive} --tick 1");
     until("the archive", async || reopening::shell(world, 0, &verify, &[]).ok()).await;
 }
@@ -187,10 +197,7 @@ async fn the_state_folder_knows_the_logs_disk_if_the_keys_folder_is_read_only() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_first_start_after_an_upgrade_begins_no_log_beside_the_state_of_an_earlier_run() {
     let mut world = World::found(CITIZENS, 600, 0);
-    let id = world.founding.id();
-    let json = serde_json::json!({ "format": 2, "holds": "state", "world": id }).to_string();
-    let sum = Domain::named("hollowmere/folder-label").hash(json.as_bytes());
-    fs::write(path(&world, "data/state/label"), format!("{json}\n{sum}\n")).unwrap();
+    label_as_of(&world, "state", 2);
     shell(&world, 0, "mv data/log disk && mkdir data/log");
     is_refused(&mut world).await;
     shell(&world, 0, "mv --no-target-directory disk data/log");

@@ -11,7 +11,9 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::Duration,
 };
 
 use hollowmere_client::durable::{self, Readers};
@@ -20,8 +22,9 @@ use hollowmere_witness::{CheckPlace, FindArchive};
 use rustix::fs::{Access, access};
 
 use super::{
-    DataFolder, FORMAT_WITH_NOTES, LABEL_FILE, Label, files_in, files_under,
-    way::{Points, Way, above, disk_at, without_links},
+    DataFolder, FORMAT_WITH_CHECKS, FORMAT_WITH_NOTES, LABEL_FILE, Label, files_in, files_under,
+    logs,
+    way::{Points, Way, above, disk_at, end_of, without_links},
 };
 use crate::node::config::{Config, FILE_NAME};
 
@@ -29,6 +32,7 @@ use crate::node::config::{Config, FILE_NAME};
 pub const NOT_MOUNTED: &str = "has lost its disk";
 
 const NOTE: &str = ".last-run.mounts";
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The disks above a node's folders.
 #[derive(Clone)]
@@ -39,6 +43,7 @@ pub struct Mounts {
     spares: Vec<PathBuf>,
     log: PathBuf,
     state: PathBuf,
+    archive: Option<PathBuf>,
     /// Those that only this process knows: each note lies on that disk itself, or cannot be written.
     unnoted: Points,
 }
@@ -52,16 +57,90 @@ impl Mounts {
         // Only then, since a state folder may have been copied from another machine, with that one's note.
         let is_read_only = access(&own, Access::WRITE_OK).is_err();
         let spares = [config.home.join("."), state.clone()].into_iter().filter(|_| is_read_only);
-        Self { own, spares: spares.collect(), log, state, unnoted: Points::new() }
+        let archive = config.archive_folder().map(Path::to_owned);
+        Self { own, spares: spares.collect(), log, state, archive, unnoted: Points::new() }
     }
 
     fn note_folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
         [&self.own].into_iter().chain(&self.spares).chain([&self.log])
     }
 
-    /// Adds those that were above this folder when it was opened.
-    pub fn add_those_of(&mut self, folder: &DataFolder) {
-        self.add(&folder.name, folder.disks.clone());
+    /// Those that a start can read without the log's disk.
+    fn outer_note_folders(&self) -> impl Iterator<Item = &PathBuf> {
+        self.note_folders().filter(|it| **it != self.log)
+    }
+
+    /// Adds those that were above the log and the state when they were opened.
+    pub fn add_those_of(&mut self, folders: [&DataFolder; 2]) {
+        // Only the operator says that the log's disk was replaced for good.
+        let logs = self.own_point(&self.log);
+        for folder in folders {
+            let (mut disks, noted) = (folder.disks.clone(), self.noted().unwrap_or_default());
+            disks.retain(|point, _| Some(point) != logs.as_ref());
+            disks.retain(|point, disk| {
+                noted.get(point).is_some_and(|it| it != disk) && !self.may_hold_the_archive(point)
+            });
+            self.renew(&disks);
+            self.add(&folder.name, folder.disks.clone());
+        }
+    }
+
+    /// Whether the archive's own disk is noted there. An archive that hangs is taken to be, and bars no start.
+    fn may_hold_the_archive(&self, point: &Path) -> bool {
+        let Some(archive) = self.archive.clone() else { return false };
+        let (mounts, (answer, answered)) = (self.clone(), mpsc::channel());
+        thread::spawn(move || answer.send(mounts.own_point(&archive)));
+        answered.recv_timeout(ARCHIVE_PATIENCE).map_or(true, |it| it.as_deref() == Some(point))
+    }
+
+    /// Notes the disks above an accepted folder in place of earlier ones.
+    fn renew(&self, disks: &Points) {
+        self.amend(|point, disk| Some(disks.get(point).copied().unwrap_or(disk)));
+    }
+
+    /// Where the folder's own disk is noted. Does not need that disk.
+    fn own_point(&self, folder: &Path) -> Option<PathBuf> {
+        let (noted, end) = (self.noted().ok()?, end_of(folder));
+        end.ancestors().find(|it| noted.contains_key(*it)).map(Path::to_owned)
+    }
+
+    fn amend(&self, mut change: impl FnMut(&Path, Option<u128>) -> Option<Option<u128>>) {
+        for held in self.note_folders().filter_map(|it| self.hold(it)) {
+            if let Err(error) = rewrite_in(held.path(), &mut change) {
+                tracing::warn!(%error, "cannot renew a note of the disks");
+            }
+        }
+    }
+
+    /// Call this before the folder is labelled.
+    pub fn note_the_log(&self, log: &DataFolder) {
+        for held in self.outer_note_folders().filter_map(|it| self.hold(it)) {
+            if let Err(error) = logs::note(held.path(), &log.held) {
+                tracing::warn!(%error, "cannot note the log's folder");
+            }
+        }
+    }
+
+    /// Expects no disk that only hid the node's own log, nor one that a build without checks did without.
+    pub fn give_up_those_noted_by_mistake(&self) {
+        let known = self.outer_note_folders().find_map(|it| logs::read(it));
+        for folder in [&self.log, &self.state] {
+            let way = Way::to(folder);
+            if self.check_way(folder, &way).is_ok() {
+                continue;
+            }
+            let Some((end, point)) = way.at(&way.end).zip(self.own_point(folder)) else { continue };
+            let Ok(Some(label)) = Label::of(end.held.path()) else { continue };
+            let is_mistaken = match &known {
+                Some(logs) => logs.contains(&end.disk),
+                // Those builds did check the archive.
+                None => label.format < FORMAT_WITH_CHECKS && !self.may_hold_the_archive(&point),
+            };
+            if is_mistaken {
+                tracing::warn!(point = %point.display(), "the disk that was noted here is no longer expected");
+                self.amend(|it, disk| (it != point).then_some(disk));
+            }
+        }
     }
 
     /// Adds `disks`, and those that hold a link on the way to the folder.
@@ -73,7 +152,10 @@ impl Mounts {
     /// For the first start after a build that noted no disks. A folder that must have had files then, and is
     /// empty now, is taken for one whose disk is away.
     pub fn expect_a_log_beside_an_old_state(&mut self) {
-        if Label::of(&self.state).is_ok_and(|it| it.is_some_and(|it| it.format < FORMAT_WITH_NOTES))
+        // A note that is there has this already, or had it until it was given up.
+        if !self.outer_note_folders().any(|it| it.join(NOTE).exists())
+            && Label::of(&self.state)
+                .is_ok_and(|it| it.is_some_and(|it| it.format < FORMAT_WITH_NOTES))
             && !self.log.join(LABEL_FILE).exists()
         {
             self.expect_files_in(&self.log.clone());
@@ -108,11 +190,16 @@ impl Mounts {
         self.unnoted.extend(points);
     }
 
-    /// A disk that is noted already stays until it is given up.
-    fn note_in(&self, folder: &Path, mut points: Points) -> io::Result<()> {
+    /// `None` if no note belongs there now.
+    fn hold(&self, folder: &Path) -> Option<HeldFolder> {
         let is_data = folder == self.log || folder == self.state;
         let is_there = |it: &HeldFolder| !is_data || it.path().join(LABEL_FILE).exists();
-        let Some(held) = HeldFolder::open(folder).ok().filter(is_there) else { return Ok(()) };
+        HeldFolder::open(folder).ok().filter(is_there)
+    }
+
+    /// A disk that is noted already stays until it is renewed or given up.
+    fn note_in(&self, folder: &Path, mut points: Points) -> io::Result<()> {
+        let Some(held) = self.hold(folder) else { return Ok(()) };
         let (before, beneath) = (read(held.path()).unwrap_or_default(), above(folder));
         points.retain(|path, _| !beneath.contains(path));
         let still_holds = |(path, disk): &(PathBuf, Option<_>)| disk.is_some() || !has_files(path);
@@ -226,16 +313,7 @@ impl Mounts {
     ) -> io::Result<()> {
         // The service may be handed the key that a command reads from a file, or may write to less.
         let Self { own, log, state, .. } = Self::of(config);
-        for folder in [&own, &log, &config.home, &state] {
-            let before = read(folder)?;
-            let changed =
-                |(point, &disk): (&PathBuf, _)| Some((point.clone(), change(point, disk)?));
-            let points = Points::from_iter(before.iter().filter_map(changed));
-            if points != before {
-                write(folder, &points)?;
-            }
-        }
-        Ok(())
+        [&own, &log, &config.home, &state].iter().try_for_each(|it| rewrite_in(it, &mut change))
     }
 
     /// Only a path that is known to lead elsewhere fails. Any other error is for a read or a write to meet.
@@ -278,6 +356,10 @@ impl Mounts {
                 refuse_a_dead_link(&path)?;
             }
             let (held, disks) = way.make()?;
+            let taken = [&mounts.log, &mounts.state].map(|it| mounts.own_point(it));
+            let mut outer = disks.clone();
+            outer.retain(|point, _| !taken.iter().flatten().any(|it| it == point));
+            mounts.renew(&outer);
             mounts.add(&path, disks);
             Ok(last.insert((HeldFolder::identity(&held.metadata()?), end)).0)
         })
@@ -296,6 +378,19 @@ fn refuse_a_dead_link(folder: &Path) -> io::Result<()> {
         link.display(),
         without_links(link)?.display()
     )))
+}
+
+fn rewrite_in(
+    folder: &Path,
+    mut change: impl FnMut(&Path, Option<u128>) -> Option<Option<u128>>,
+) -> io::Result<()> {
+    let before = read(folder)?;
+    let changed = |(point, &disk): (&PathBuf, _)| Some((point.clone(), change(point, disk)?));
+    let points = Points::from_iter(before.iter().filter_map(changed));
+    if points != before {
+        write(folder, &points)?;
+    }
+    Ok(())
 }
 
 fn read(folder: &Path) -> io::Result<Points> {

@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    env, fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -34,19 +34,22 @@ pub struct Step {
 
 impl Way {
     pub fn to(folder: &Path) -> Self {
-        let mut way =
-            Self { end: along_links(folder).pop().unwrap_or_default(), steps: Vec::new() };
+        let mut way = Self { end: end_of(folder), steps: Vec::new() };
         // What stops it is met again by `make`.
         while !way.is_whole() && way.step(false).is_ok() {}
         way
     }
 
+    fn depth(&self) -> usize {
+        self.steps.last().map_or(0, |step| step.path.iter().count())
+    }
+
     fn is_whole(&self) -> bool {
-        self.steps.len() == self.end.components().count()
+        self.depth() == self.end.components().count()
     }
 
     fn step(&mut self, may_make: bool) -> io::Result<()> {
-        let name = Path::new(self.end.iter().nth(self.steps.len()).expect("a step is left"));
+        let name = Path::new(self.end.iter().nth(self.depth()).expect("a step is left"));
         let (path, held) = match self.steps.last() {
             None => (name.into(), HeldFolder::open(name)?),
             Some(Step { path, held, .. }) => {
@@ -55,7 +58,12 @@ impl Way {
                     Some(Err(unmade)) if error.kind() == io::ErrorKind::NotFound => unmade,
                     _ => error,
                 });
-                (path.join(name), entered?)
+                match entered {
+                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                        self.step_from_the_working_folder().ok_or(error)?
+                    }
+                    entered => (path.join(name), entered?),
+                }
             }
         };
         let about = held.metadata()?;
@@ -66,6 +74,18 @@ impl Way {
                 .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
         self.steps.push(Step { path, held, disk, is_mount_point, device });
         Ok(())
+    }
+
+    /// Past a folder that this user may not search: the next on the way that can be reached from below.
+    fn step_from_the_working_folder(&self) -> Option<(PathBuf, HeldFolder)> {
+        let working = env::current_dir().ok()?;
+        let is_ahead = |it: &Path| self.end.starts_with(it) && it.iter().count() > self.depth();
+        let ahead = working.ancestors().enumerate().filter(|(_, it)| is_ahead(it));
+        let open = |(up, path): (usize, &Path)| {
+            let held = HeldFolder::open(Path::new(&format!("./{}", "../".repeat(up))));
+            Some((path.to_owned(), held.ok()?))
+        };
+        ahead.filter_map(open).last()
     }
 
     /// `None` if the way does not come so far.
@@ -98,6 +118,11 @@ pub fn disk_at(point: &Path) -> Option<u128> {
 /// The path and the folders above it, along every link on the way, whether or not they are there.
 pub fn above(path: &Path) -> BTreeSet<PathBuf> {
     along_links(path).iter().flat_map(|it| it.ancestors()).map(Path::to_owned).collect()
+}
+
+/// Where the path leads, as far as that can be known.
+pub fn end_of(path: &Path) -> PathBuf {
+    along_links(path).pop().unwrap_or_default()
 }
 
 /// Where each part of the path leads.
