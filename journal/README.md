@@ -644,3 +644,6 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | open |
 | [verify refused true answers](bugs/verify-refused-true-answers.md) | `verify` called an honest witness's entities false | fixed |
 | [tests that raced on a crowded machine](bugs/tests-that-raced-on-a-crowded-machine.md) | tests that raced on a crowded machine | fixed |
+| [a flooders door](bugs/a-flooders-door.md) | actions expire at the door of a witness that floods | open |
+| [stale notes of disks](bugs/stale-notes-of-disks.md) | sound nodes were refused for a note that was out of date | fixed |
+| [the keys disk is not held](bugs/the-keys-disk-is-not-held.md) | the key's disk is neither held nor watched | open |

@@ -405,6 +405,16 @@ fn assert_no_tick_is_late(workload: &Workload) {
     assert_eq!(report.ticks_late, 0, "ticks are late\n{report}");
 }
 
+/// Known issue: see `journal/bugs/a-flooders-door.md`.
+#[test]
+#[should_panic(expected = "actions expired")]
+fn no_action_expires_at_a_flooders_door_with_any_seed() {
+    for_each_seed("a-flooders-door", 6, |Judged { report, failures, .. }| {
+        assert_only_time_is_lost(&failures);
+        assert_eq!(report.phases[0].never_certified, 0, "actions expired\n{report}");
+    });
+}
+
 /// Known issue: see `journal/bugs/slow-disks-and-far-links.md`.
 #[test]
 #[should_panic(expected = "ticks are late")]

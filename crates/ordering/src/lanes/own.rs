@@ -160,10 +160,8 @@ impl OwnLane {
     }
 
     fn headroom(&self, cap: u32) -> usize {
-        match self.is_cap_tight {
-            true => even_share(&self.founding, cap) / HEADROOM_PART,
-            false => ample_headroom(self.peak),
-        }
+        let least = even_share(&self.founding, cap) / HEADROOM_PART;
+        if self.is_cap_tight { least } else { least.max(ample_headroom(self.peak)) }
     }
 
     /// Those in flight, oldest first.

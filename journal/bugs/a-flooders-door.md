@@ -1,0 +1,17 @@
+# Actions expire at the door of a witness that floods
+
+**Open.** No fate is false. `a_flood_makes_no_tick_late` passes with its seed, and not with every seed.
+
+**Found by** that test, which lost 10 actions on a build with another rule for [the lanes' headroom](headroom-took-a-third-of-the-cap.md). Actions that were never certified, by seed:
+
+| Build | 1 | 2 | 3 | 4 to 6 |
+| --- | ---: | ---: | ---: | ---: |
+| 50e60266 | 0 | 0 | 2 | 0 |
+| With a twelfth as headroom | 0 | 0 | 3 | 0 |
+| With eight square roots | 10 | 4 | 2 | 0 |
+
+So the last release has the bug too, and the headroom that was kept passes that test by the course that its seed takes. It cures nothing here.
+
+**Cause,** inferred and not traced. The door lets an action through now and then, and so passes for [an honest one in an overload](../full-world.md#a-door-that-refuses-at-random). The client stays, and holds its refused actions until they expire. A proof that the world is full would end that guess.
+
+**Test.** `no_action_expires_at_a_flooders_door_with_any_seed` is expected to fail.
