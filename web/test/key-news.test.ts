@@ -1,8 +1,9 @@
 // What the page tells a player about keys that were replaced, lent or signed in with, in real Chromium.
 
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { LIFE_TICKS } from "../src/client/protocol/actions.ts";
 import { Player } from "./player.ts";
+import { hostPage } from "./servers.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage();
@@ -49,4 +50,15 @@ test("a sign-in says that it is being checked, and leaves no code in its field",
   await ada.press("Sign in");
   await expect.poll(() => field.inputValue()).toBe("");
   expect(await shown()).toContain("Asking the witnesses about this key");
+});
+
+test("a key's link is offered once a host that was silent at the first visit answers", async () => {
+  let isUp = false;
+  const world = { world: stage.dev.id, witnesses: stage.dev.witnesses.map(({ url }) => url) };
+  const host = await hostPage(world, undefined, ({ url }) => isUp || !url!.endsWith("world.json"), 503);
+  onTestFinished(() => void host.close());
+  const ada = await stage.open(`${host.url}/game/#key/7-${"1".repeat(64)}`);
+  await ada.sees("The page's host does not answer");
+  isUp = true;
+  await ada.sees("This link signs you in as citizen 7");
 });

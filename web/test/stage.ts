@@ -1,7 +1,7 @@
 // One dev world, one host of the built page and one browser for all the tests of a file.
 
 import type { Browser, BrowserContextOptions } from "playwright-core";
-import { afterAll, afterEach, beforeAll, expect, onTestFinished } from "vitest";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, vi } from "vitest";
 import { Key, World, type Citizen, type Client, type Hex } from "../src/client/index.ts";
 import { startDevWorld, type DevWorld } from "./dev-world.ts";
 import { launch, Player } from "./player.ts";
@@ -19,7 +19,9 @@ export class Stage {
     let host: Awaited<ReturnType<typeof hostPage>>;
     beforeAll(async () => {
       const dev = (this.dev = await startDevWorld("--bots", "0", ...flags));
-      [this.world, this.browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
+      // `open` gives a witness 5 s, which one that starts on a starved machine can miss.
+      const opening = vi.waitFor(() => World.open(dev.url, dev.id), { timeout: 90_000 });
+      [this.world, this.browser] = await Promise.all([opening, launch()]);
       host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) });
       this.url = server === "dev" ? dev.url : `${host.url}/game/`;
     });

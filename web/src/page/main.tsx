@@ -18,7 +18,8 @@ async function start(): Promise<void> {
   // A site that framed the page could trick the player into clicks that hand over a key.
   if (top !== self) throw new Error("Hollowmere does not run inside another page.");
   render(<Notice text="Checking the founding record…" />, root);
-  const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
+  const report = (trouble: string) => render(<Notice text={trouble} isFailure />, root);
+  const game = await Game.open(await findSource(report), report);
   render(<App game={game} />, root);
   new MapView(game, document.getElementById("map")!);
   rememberSource({ pinned: game.id, addresses: game.gateways, dev: game.source.dev });
