@@ -10,6 +10,7 @@ Whatever the page does not know counts as a need. Four places used to delete key
 | Is there another owner? | One that is saved or in a passkey that was read back, is live in the record, and is ended by no pending action of any tab | any passkey that the last record showed |
 | Is the record new enough? | It is not older than the last change of keys that any tab saw apply. That tick is stored before the action's entry is removed | trusting it: a tab whose stream lags would see neither the pending revocation nor its effect |
 | Do other tabs know of a revocation? | The worker sends one only after the page has stored it | storing and sending side by side |
+| Has the player a copy of a key that has ended? | Only if it was made after the end | [any copy](bugs/ended-key-counted-as-copied.md) |
 | May this key open a letter? | Yes, if it is no second key and the citizen has a handle | not asking |
 
 ## Options, all weighed by reading

@@ -4,6 +4,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { claimRecovery, fingerprint, isRecoverable, Key, liveKey, lookUpGuard } from "../src/client/index.ts";
 import { NO_GUARDIANS, readRequest, requestFor, type Client } from "../src/client/index.ts";
+import { LIFE_TICKS } from "../src/client/protocol/actions.ts";
 import { CLOCK_ID } from "../src/client/protocol/recovery.ts";
 import { friend } from "./guarded.ts";
 import { failLookups, pageOf } from "./members.ts";
@@ -138,4 +139,52 @@ test("a request's key stays while it can claim, and requester and guardian are t
   await phone.press("Give up");
   await expect.poll(() => secretsIn(phone)).toEqual([second.secret]);
   await expect.poll(() => mayForget(phone)).toBe(true);
+});
+
+test("a strange owner's key is reported on storage that 0.2.0 wrote", async () => {
+  const [ward, thief] = [await friend(stage, "Ada"), new Key()];
+  const ada = await pageOf(stage, ward);
+  await ada.page.goto(`${stage.url}world.json`);
+  await ada.page.evaluate((name) => localStorage.removeItem(name), `hollowmere:${stage.dev.id}:owners:${ward.citizen}`);
+  await ward.act({ type: "add_key", key: thief.public, owner: true });
+  await ada.page.goto(stage.url);
+  await ada.sees("has a new owner's key");
+  expect(await ada.page.locator(".alerts").textContent()).toContain(fingerprint(thief.public));
+});
+
+test("a second key from elsewhere is reported, unless it was there at the sign-in", async () => {
+  const [ward, own, thief] = [await friend(stage, "Ada"), new Key(), new Key()];
+  const { tick } = await ward.act({ type: "add_key", key: own.public, owner: false });
+  // The page asks for a record that is no older than the tick that it shows.
+  const ada = await stage.open(`${stage.url}#key/${ward.citizen}-${ward.key!.secret}-${ward.safeUntil}`);
+  await expect.poll(() => ada.tick()).toBeGreaterThan(tick);
+  await ada.press("Sign in");
+  await ada.page.getByLabel("Your citizen", { exact: true }).waitFor();
+  await ward.act({ type: "add_key", key: thief.public, owner: false });
+  await ada.sees("has a new second key");
+  const alerts = await ada.page.locator(".alerts").textContent();
+  expect([thief, own].map((key) => alerts!.includes(fingerprint(key.public)))).toEqual([true, false]);
+});
+
+test("a tab that sees the player's change done leaves its note for tabs whose clocks are older", async () => {
+  const { ward } = await guarded();
+  const [ada, name] = [await pageOf(stage, ward), `hollowmere:${stage.dev.id}:guardians:${ward.citizen}`];
+  await ada.press("Keys");
+  await ada.press("Guardians");
+  await ada.sees(/^You have.*can add a key/);
+  const note = JSON.stringify({ ...(await guardOf(ward)).guardians, tick: 0 });
+  await ada.page.evaluate(({ name, note }) => localStorage.setItem(name, note), { name, note });
+  await ada.seesTicks(2);
+  expect(await ada.page.evaluate((name) => localStorage.getItem(name), name)).toBe(note);
+});
+
+test("a wish that a tab of 0.2.0 notes before its action is kept for that action's life", async () => {
+  const ward = await friend(stage, "Ada");
+  const [ada, name] = [await pageOf(stage, ward), `hollowmere:${stage.dev.id}:guardians:${ward.citizen}`];
+  const note = JSON.stringify({ citizens: [7], needed: 1, delay_ticks: DAY_TICKS });
+  const asked = await ada.tick();
+  await ada.page.evaluate(({ name, note }) => localStorage.setItem(name, note), { name, note });
+  await ada.seesTicks(3);
+  const isKept = (await ada.page.evaluate((name) => localStorage.getItem(name), name)) === note;
+  expect(isKept || (await ada.tick()) >= asked + 2 * LIFE_TICKS).toBe(true);
 });

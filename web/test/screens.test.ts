@@ -58,7 +58,10 @@ const FULL = `
   for (const skill in me.career.xp) me.career.xp[skill] = 700000;
   Object.assign(me.career, { quest: 30, gear: ${JSON.stringify(Object.fromEntries(gear))} });
   me.dealings.orders = ${JSON.stringify(orders)};
-  for (const digit of "1234567") me.keys.push({ ...me.keys[0], owner: false, public: digit.repeat(64) });`;
+  for (const digit of "1234567") me.keys.push({ ...me.keys[0], owner: false, public: digit.repeat(64) });
+  // They are the player's own, and raise no alarm.
+  const world = Object.keys(localStorage).find((name) => /^hollowmere:[0-9a-f]{64}$/.test(name));
+  localStorage[world + ":owners:" + event.data.citizen] = JSON.stringify(me.keys.map((key) => key.public));`;
 
 /** Each control that a finger cannot reach by scrolling up and down, and all that spills sideways. */
 const faultsIn = (part: Locator): Promise<string[]> =>

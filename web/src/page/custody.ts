@@ -17,6 +17,8 @@ interface Knowledge {
   record: { me: Citizen; tick: number } | null;
   /** The keys that the player has in a file or a code. */
   copies: Hex[];
+  /** Those that were copied after they had ended. Players are told that earlier copies stop working, and throw them away. */
+  pastCopies: Hex[];
   /** Those that passkeys gave back. A passkey signs in only while its key is live, so only then is it a copy. */
   passkeys: Hex[];
   /** The keys that a pending action may revoke. */
@@ -25,13 +27,16 @@ interface Knowledge {
 
 const isRequest = ({ isRequested, isLent }: Kept) => Boolean(isRequested && isLent);
 
+const hasEnded = (kept: Kept, record: Knowledge["record"]) =>
+  record ? !liveKey(record.me, kept.public) && (kept.isDead || isDeadIn(record.me, record.tick, kept)) : kept.isDead;
+
 const hasSpareOwner = ({ record, copies, passkeys, doomed }: Knowledge) =>
   Boolean(record && [...copies, ...passkeys].some((key) => liveKey(record.me, key)?.owner && !doomed.includes(key)));
 
 function needOf(kept: Kept, known: Knowledge): Need | null {
-  const { record, copies, passkeys, doomed } = known;
+  const { record, copies, pastCopies, passkeys, doomed } = known;
   const isLive = record ? liveKey(record.me, kept.public) !== undefined : !kept.isDead;
-  if (copies.includes(kept.public)) return null;
+  if ((hasEnded(kept, record) ? pastCopies : copies).includes(kept.public)) return null;
   if (isLive && passkeys.includes(kept.public) && !doomed.includes(kept.public)) return null;
   if (isRequest(kept)) return "claim";
   // A second key, which is no owner's and to which no letter is sealed.
@@ -82,7 +87,13 @@ export class Custody {
   }
 
   noteCopies(keys: Hex[]): void {
+    const { key } = this.game;
+    const ended = [...this.keyring.all(), ...(key ? [key] : [])]
+      .filter((kept) => keys.includes(kept.public))
+      .filter((kept) => kept.isDead || (kept.citizen === key?.citizen && hasEnded(kept, this.#record)))
+      .map((kept) => kept.public);
     this.game.extend("backedUpKeys", keys);
+    if (ended.length > 0) this.game.extend("backedUpPastKeys", ended);
   }
 
   /** Deletes all of the played citizen's secrets, or none. `leave` is called at once, and awaited in between. */
@@ -128,8 +139,8 @@ export class Custody {
         verb.type === "revoke_key" ? verb.key : verb.type === "replace_key" ? signer : [],
       );
     const isCurrent = record && record.tick >= (this.game.stored.keysChangedAt ?? 0);
-    const passkeys = this.game.saved.checkedPasskeys ?? [];
-    return { record: isCurrent ? record : null, copies: this.#copies, passkeys, doomed };
+    const { checkedPasskeys: passkeys = [], backedUpPastKeys: pastCopies = [] } = this.game.saved;
+    return { record: isCurrent ? record : null, copies: this.#copies, pastCopies, passkeys, doomed };
   }
 
   /** The rule is applied when this tab has its turn at the keyring, to all that any tab has put there. */

@@ -1,6 +1,7 @@
 // What the page keeps of recovery by guardians: the clock of its delays, and this browser's own requests and approvals.
 
 import { delaysOf, guardOf, safeUntilOf, type Guard, type Guardians, type Hex } from "../client/index.ts";
+import { LIFE_TICKS } from "../client/protocol/actions.ts";
 import type { Deed } from "./deeds.ts";
 import type { Game } from "./game.ts";
 import type { Kept } from "./keyring.ts";
@@ -27,12 +28,14 @@ export class Guardianship {
   trouble: string | undefined;
   isCallingOff = false;
   #lookAt = 0;
+  /** A wish without a tick, and the last tick in which its action can apply. */
+  #undated: { wanted: Wanted; until: number } | undefined;
 
   constructor(readonly game: Game) {
     game.on("tick", ({ tick }) => {
       const { guard } = this;
       if (tick >= this.#lookAt && (guard?.change || guard?.recoveries.length)) void this.#look(tick);
-      if (guard) this.#dropEndedWish(guard);
+      if (game.me) this.#dropEndedWish(guardOf(game.me));
     });
     game.deeds.on("fate", (deed) => this.#handleFate(deed));
   }
@@ -90,11 +93,16 @@ export class Guardianship {
     return tick > this.game.tick!.recordTick;
   }
 
-  /** Or a thief could make the same change later, unannounced. */
+  /** Or a thief could make the same change later, unannounced. By the record alone, since each tab has its own clock. */
   #dropEndedWish({ change }: Guard): void {
     const name = this.game.noteName("guardians");
     const wanted = read<Wanted>(name);
-    if (wanted && !this.#isAhead(wanted) && !(change && isSame(wanted, change.to))) localStorage.removeItem(name);
+    // A tab of 0.2.0 notes its wish before it signs the action.
+    if (!wanted || wanted.tick !== undefined) this.#undated = undefined;
+    else if (!this.#undated || !isSame(this.#undated.wanted, wanted))
+      this.#undated = { wanted, until: this.game.now + 2 * LIFE_TICKS };
+    if (!wanted || this.#isAhead({ tick: this.#undated?.until, ...wanted })) return;
+    if (!(change && isSame(wanted, change.to))) localStorage.removeItem(name);
   }
 
   /** Naming the guardians in force calls a change off, and naming any others begins one. So they are looked up now. */

@@ -107,7 +107,8 @@ export class KeyChanges {
 
   /** The game goes over to the new key, also after a reload. */
   replaceKey(): Promise<void> {
-    return this.#announceKey("replace_key", { awaitedUntil: this.#awaitedUntil });
+    const replaces = { secret: this.game.key!.secret, public: this.game.publicKey! };
+    return this.#announceKey("replace_key", { awaitedUntil: this.#awaitedUntil, replaces });
   }
 
   lendKey(): Promise<void> {
@@ -117,12 +118,15 @@ export class KeyChanges {
   /** A new key is saved before it is announced. */
   async #announceKey(type: "add_key" | "replace_key", purpose: Partial<Kept>): Promise<void> {
     if (this.#announcing.has(type)) return;
-    const [{ citizen }, me] = [this.game.key!, this.game.me!];
+    const [{ citizen, replaces }, me] = [this.game.key!, this.game.me!];
     this.#announcing.add(type);
     this.game.changed();
     try {
       const made = await this.game.checker.call("newKey");
       const key = made.public;
+      // The entry that is about to end may be all that holds the key before it.
+      const earlier = purpose.replaces && this.keyring.find(citizen, replaces?.secret);
+      if (earlier) await this.keyring.amend(earlier);
       await this.keyring.keep({ ...made, ...purpose, citizen, safeUntil: this.game.safeUntilFor(key, me) });
       if (this.game.isSignedIn && this.game.key!.citizen === citizen)
         await this.game.act(type === "add_key" ? { type, key, owner: false } : { type, key });

@@ -28,6 +28,8 @@ export interface Kept {
   wasClaimed?: boolean;
   /** Made to replace another key, by an action that may apply up to this tick. 0 once a record has ended that wait. */
   awaitedUntil?: number;
+  /** The key that this one was made to replace. An open tab of 0.2.0 deletes that key's own entry. */
+  replaces?: Pick<Kept, "secret" | "public">;
   /** A record has shown that it cannot act. It still opens the letters of its time, but the page does not offer to play with it. */
   isDead?: boolean;
 }
@@ -63,7 +65,11 @@ export class Keyring {
   }
 
   all(): Kept[] {
-    return namesUnder(this.#prefix).flatMap((name) => read<Kept>(name) ?? []);
+    const all = namesUnder(this.#prefix).flatMap((name) => read<Kept>(name) ?? []);
+    for (const { citizen, replaces } of [...all])
+      if (replaces && !all.some((it) => it.citizen === citizen && it.public === replaces.public))
+        all.push({ ...replaces, citizen, isDrawn: false, isDead: true });
+    return all;
   }
 
   of(citizen: number): Kept[] {

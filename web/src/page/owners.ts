@@ -1,37 +1,39 @@
-// Notices an owner's key that came from elsewhere, as that of a finished recovery does, however long the page was closed.
+// Notices a key that came from elsewhere, as those of a finished recovery do, however long the page was closed.
 
-import type { Hex } from "../client/index.ts";
+import { liveKey, type Citizen, type Hex } from "../client/index.ts";
 import type { Game } from "./game.ts";
 import { read } from "./storage.ts";
 
-export class Owners {
-  #seen: number | undefined;
+const liveKeysOf = (me: Citizen) => me.keys.filter((key) => key.revoked_at === null);
 
-  constructor(readonly game: Game) {
-    game.on("tick", () => {
-      if (!game.me || this.#seen === game.saved.citizen) return;
-      this.#seen = game.saved.citizen;
-      // The owners that this browser finds at its first sight of a citizen are the player's own.
-      if (!read(this.#name)) game.store(this.#name, this.#live);
-    });
+export class Owners {
+  constructor(readonly game: Game) {}
+
+  /** For a sign-in that brings a citizen to this browser. The keys that it has then are the player's own. */
+  acceptAll(citizen: number, me: Citizen): void {
+    const keys = liveKeysOf(me).map((key) => key.public);
+    this.game.store(this.game.noteName("owners", citizen), keys);
   }
 
-  /** The live owners' keys that this browser neither made, nor found at first, nor was told about by the player. */
-  get strange(): Hex[] {
+  /**
+   * The live keys that this browser neither made, nor found at its first sign-in, nor was told about by the player.
+   * An owner is told of second keys too, since one outlives the owner's key that added it.
+   */
+  get strange(): Citizen["keys"] {
     const { game } = this;
-    const known = game.hasLiveKey && read<Hex[]>(this.#name);
-    if (!known) return [];
+    const own = game.me && liveKey(game.me, game.publicKey!);
+    // An older record may list a second key that this browser has revoked and deleted.
+    if (!own || game.tick!.recordTick < (game.stored.keysChangedAt ?? 0)) return [];
     const held = game.keys.keyring.of(game.saved.citizen!).map((kept) => kept.public);
-    return this.#live.filter((key) => !known.includes(key) && !held.includes(key) && !game.passkeys.holds(key));
+    const known = [own.public, ...held, ...(read<Hex[]>(this.#name) ?? [])];
+    return liveKeysOf(game.me!).filter(
+      (key) => (key.owner || own.owner) && !known.includes(key.public) && !game.passkeys.holds(key.public),
+    );
   }
 
   accept(key: Hex): void {
     this.game.store(this.#name, [...(read<Hex[]>(this.#name) ?? []), key]);
     this.game.changed();
-  }
-
-  get #live(): Hex[] {
-    return this.game.me!.keys.filter((key) => key.owner && key.revoked_at === null).map((key) => key.public);
   }
 
   get #name(): string {

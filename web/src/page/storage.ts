@@ -28,7 +28,9 @@ export interface Saved {
   former?: { citizen: number; secret: Hex }[];
   /** The public keys of which the player has saved a copy. */
   backedUpKeys?: Hex[];
-  /** Earlier versions of the page noted only the last of those. */
+  /** Those of them that were copied after they had ended. */
+  backedUpPastKeys?: Hex[];
+  /** Earlier versions of the page noted only the last key that was saved. */
   backedUp?: Hex;
   /** The public keys of the passkeys that were made or used here. */
   passkeys?: Hex[];

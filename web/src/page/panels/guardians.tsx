@@ -58,11 +58,13 @@ function Approvals({ game, recovery: { key, guardians, due } }: Props & { recove
 
 export function GuardAlerts({ game }: Props) {
   useRequestLink(game);
+  // One at a time, owners' keys first, or many would cover the page.
+  const worst = game.owners.strange.sort((one, other) => Number(other.owner) - Number(one.owner)).slice(0, 1);
   return (
     <>
-      {game.owners.strange.map((key) => (
+      {worst.map(({ public: key, owner }) => (
         <div class="alert guard" key={key}>
-          <b>Your citizen has a new owner's key, and not from this browser.</b>
+          <b>Your citizen has a new {owner ? "owner's" : "second"} key, and not from this browser.</b>
           <p>
             The key <code>{fingerprint(key)}</code> was added by your guardians or by another of your keys. If that was
             not you, revoke it at once.
