@@ -647,3 +647,10 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [a flooders door](bugs/a-flooders-door.md) | actions expire at the door of a witness that floods | open |
 | [stale notes of disks](bugs/stale-notes-of-disks.md) | sound nodes were refused for a note that was out of date | fixed |
 | [the keys disk is not held](bugs/the-keys-disk-is-not-held.md) | the key's disk is neither held nor watched | open |
+| [deed at the start of a halt](bugs/deed-at-the-start-of-a-halt.md) | `act write` fails if a halt begins just after it starts | open |
+| [ended key counted as copied](bugs/ended-key-counted-as-copied.md) | the page forgot a replaced key whose only copy it refused | fixed |
+| [old tab deletes replaced key](bugs/old-tab-deletes-replaced-key.md) | an open tab of 0.2.0 deleted the key that a new tab replaced | fixed |
+| [own change of guardians alarms](bugs/own-change-of-guardians-alarms.md) | a second tab made the player's own change of guardians look like a stranger's | fixed |
+| [recovery silent on old storage](bugs/recovery-silent-on-old-storage.md) | a finished recovery raised no alarm in a browser that had last run 0.2.0 | fixed |
+| [silent host at a first visit](bugs/silent-host-at-a-first-visit.md) | the page gave up on a host that was silent once | fixed |
+| [taker hides behind a second key](bugs/taker-hides-behind-a-second-key.md) | whoever recovered a citizen could hide behind a second key | fixed |
