@@ -11,3 +11,5 @@
 **Cost.** A following export writes a table's newest file again even if it has no new row. Files of 0.2.0 have no such entry, and count as whole.
 
 **Tests.** `an_export_that_goes_on_from_a_copy_fills_the_tables_that_were_copied_first` in `crates/hollowmere/tests/export/mod.rs`. Seen failing without the fix.
+
+**Still open for files of 0.2.0,** which do not say where they end, and count as whole. A tester (a model) copied `actions` before the new build's first file and `ticks` after it, and 8 ticks stayed without rows. Going on from the last tick that has a row should end that. It was not tried, and has no test.

@@ -15,7 +15,7 @@ async fn starts(world: &mut World) {
     world.start(0);
     let node = &world.nodes[0];
     let has_started = async || {
-        assert!(!crate::ending::has_ended(node.process_id()), "it has refused to start");
+        assert!(crate::ending::end_of(node.process_id()).is_none(), "it has refused to start");
         node.report().await
     };
     until("a start", has_started).await;
