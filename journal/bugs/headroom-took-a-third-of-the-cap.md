@@ -36,7 +36,7 @@ Beside four cheats who stuff their lanes, under a cap of 1,400, the last rule to
 **Two rules that failed.** A twelfth at all times broke three tests of `players.rs`. As 400 players set out at once, the busiest of four lanes refused part of a rush that the cap had room for.
 Switching at the first short cut changed nothing, apparently because the cap is short for a moment at every start. The first second's slowest 1% then waited up to 2,280 ms over 40 seeds, against 1,790 before. With 8 cuts it is 1,960, the same as with the old headroom on this build.
 
-The twelfth is also the least headroom under an ample cap, or a large cap that became tight would raise a small lane's. That was added after [a test of floods](a-flooders-door.md) had failed, and the figures here are from before it.
+The twelfth is also the least headroom under an ample cap, or a large cap that became tight would raise a small lane's. And the square roots count a peak only up to an even share. Both were added after [a test of floods](a-flooders-door.md) had failed, and the figures here are from before them.
 
 **It does not cure `box-peak`,** where the limit for cores binds. With a twelfth at all times, that certified 6,612, 6,621 and 6,617 of 7,500 a second, in turn with 6,831, 6,148 and 5,927 before. The final rule was not run there.
 

@@ -160,8 +160,10 @@ impl OwnLane {
     }
 
     fn headroom(&self, cap: u32) -> usize {
-        let least = even_share(&self.founding, cap) / HEADROOM_PART;
-        if self.is_cap_tight { least } else { least.max(ample_headroom(self.peak)) }
+        let even = even_share(&self.founding, cap);
+        // A lane that takes all it can get earns no further reserve by that.
+        let ample = if self.is_cap_tight { 0 } else { ample_headroom(self.peak.min(even)) };
+        ample.max(even / HEADROOM_PART)
     }
 
     /// Those in flight, oldest first.
