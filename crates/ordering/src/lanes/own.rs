@@ -38,8 +38,8 @@ pub struct OwnLane {
     final_tick: Tick,
     /// Of the cut after the final one.
     share: usize,
-    /// Whether the final cut had room for the first batch that it left out.
-    is_held_up: bool,
+    /// The work that leaders leave for a later cut although they have room, as when voters have not claimed it yet.
+    held_up: usize,
     /// In how many final cuts in a row the lanes have demanded more than the cap.
     short_count: u32,
     /// From [`TIGHT_CUTS`] of those on, until the cap has room for every lane's [`ample_headroom`] again.
@@ -93,7 +93,7 @@ impl OwnLane {
             final_head: Head::default(),
             final_tick: committee.first_ordered_tick() - 1,
             share: even_share(&founding, committee.tick_work()),
-            is_held_up: false,
+            held_up: 0,
             short_count: 0,
             is_cap_tight: false,
             was_full: false,
@@ -121,7 +121,7 @@ impl OwnLane {
     /// How much more the door may admit for `tick`. What earlier cuts had no room for comes
     /// first in the share, so the door never makes a queue stand in the lane.
     pub fn room(&self, tick: Tick) -> DoorRoom {
-        let competing = self.waiting(|meant| self.overflowed(meant) || meant >= tick);
+        let competing = self.overflow() + self.waiting(|meant| meant >= tick);
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
         let unsealed = self.unsealed.iter().map(Action::encoded_len);
@@ -135,17 +135,28 @@ impl OwnLane {
         if self.admitted.0 == tick { self.admitted.1 } else { 0 }
     }
 
-    /// Whether a batch in flight was left out for want of room. A leader may also name every batch
-    /// three ticks late, and a door that counted those would shrink to a quarter of its share.
-    fn overflowed(&self, meant: Tick) -> bool {
-        meant <= self.final_tick && !self.is_held_up
+    /// The work in flight that a final cut has passed over.
+    fn left_out(&self) -> usize {
+        self.sealed_work(|meant| meant <= self.final_tick)
+    }
+
+    /// The part of that which lacked room. A leader that holds up as much in every tick still names a
+    /// whole tick's work in each cut, so a door that counted all of it would refuse what fits.
+    fn overflow(&self) -> usize {
+        self.left_out().saturating_sub(self.held_up)
     }
 
     /// The work that is not sealed yet, and that of the batches in flight for these ticks.
     fn waiting(&self, counts: impl Fn(Tick) -> bool) -> usize {
-        let sealed = self.in_flight.iter().filter(|(_, tick)| counts(*tick));
-        let unsealed = self.unsealed.iter().map(Action::work);
-        sealed.map(|(batch, _)| batch.work).chain(unsealed).sum()
+        self.sealed_work(counts) + self.unsealed_work()
+    }
+
+    fn sealed_work(&self, counts: impl Fn(Tick) -> bool) -> usize {
+        self.in_flight.iter().filter(|(_, tick)| counts(*tick)).map(|(batch, _)| batch.work).sum()
+    }
+
+    fn unsealed_work(&self) -> usize {
+        self.unsealed.iter().map(Action::work).sum()
     }
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
@@ -155,8 +166,8 @@ impl OwnLane {
     }
 
     fn demand(&self, cap: u32) -> Demand {
-        let left_out = self.waiting(|meant| self.overflowed(meant));
-        Demand { work: (self.peak + self.headroom(cap) + left_out) as u32, cap }
+        let overflow = self.overflow() + self.unsealed_work();
+        Demand { work: (self.peak + self.headroom(cap) + overflow) as u32, cap }
     }
 
     fn headroom(&self, cap: u32) -> usize {
@@ -203,6 +214,8 @@ impl OwnLane {
         if self.admitted.0 != tick {
             let faded = self.peak * 7 / 8;
             self.peak = if std::mem::take(&mut self.was_full) {
+                // Behind a full door, what a leader held up once would otherwise stand in the lane for good.
+                self.held_up = self.held_up * 7 / 8;
                 faded.max(even_share(&self.founding, cap).saturating_sub(self.headroom(cap)))
             } else if self.short_count > 0 {
                 // Room for a backlog that is gone is taken from a lane that still has one.
@@ -248,7 +261,7 @@ impl OwnLane {
         let (head, demand) =
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
-        self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
+        let had_room = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
         let works = || cut.demands.iter().map(|it| it.work as usize);
         let (demanded, cap) = (works().sum::<usize>(), shares::cap(&self.founding, &cut.demands));
         self.short_count = if demanded > cap { self.short_count.saturating_add(1) } else { 0 };
@@ -257,6 +270,27 @@ impl OwnLane {
         self.final_tick = cut.closed;
         self.final_cap = demand.cap;
         self.share = share;
+        let last = self.advance_to(head);
+        let left_out = self.left_out();
+        self.held_up = if had_room { left_out } else { self.held_up.min(left_out) };
+        if !had_room && std::env::var_os("OLD_DOOR").is_some() {
+            self.held_up = 0;
+        }
+        let (tick, held_up, admitted) = (cut.closed.0, self.held_up, self.admitted.1);
+        tracing::debug!(
+            tick,
+            cap,
+            demanded,
+            share,
+            admitted,
+            left_out,
+            held_up,
+            "the lane moves on"
+        );
+        last
+    }
+
+    fn advance_to(&mut self, head: Head) -> Option<Arc<Batch>> {
         let has_moved = std::mem::replace(&mut self.final_head, head) != head;
         let is_passed_over = !has_moved && !self.in_flight.is_empty();
         self.passed_over_count =

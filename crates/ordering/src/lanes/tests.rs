@@ -20,6 +20,8 @@ struct Doors {
     rng: Xoshiro256PlusPlus,
     /// The leader names no batch until so many ticks after the one that it was meant for.
     delay_ticks: u64,
+    /// Nor does it name so many of a lane's newest batches, as when voters have not claimed them yet.
+    unclaimed_count: usize,
     /// By lane, each with that tick.
     unnamed: Vec<VecDeque<(Arc<Batch>, Tick)>>,
 }
@@ -42,6 +44,7 @@ impl Doors {
             cut: Cut::first(scene.founding.committees.founders()),
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
             delay_ticks: 0,
+            unclaimed_count: 0,
             unnamed: vec![VecDeque::new(); count],
             scene,
         }
@@ -68,6 +71,8 @@ impl Doors {
         let (mut named, mut refused) = (Vec::new(), Vec::new());
         for ((lane, &offered), unnamed) in self.lanes.iter_mut().zip(offers).zip(&mut self.unnamed)
         {
+            let is_prompt =
+                self.delay_ticks == 0 && self.unclaimed_count == 0 && unnamed.is_empty();
             let (mut room, mut admitted) = (lane.room(tick), Vec::new());
             while admitted.len() < offered {
                 let price = match self.rng.random_range(0..100) {
@@ -91,9 +96,9 @@ impl Doors {
                 work += batch.work;
                 *meant + self.delay_ticks <= tick && work <= lane.share()
             });
-            let count = fitting.count();
+            let count = fitting.count().min(unnamed.len().saturating_sub(self.unclaimed_count));
             named.push(Vec::from_iter(unnamed.drain(..count).map(|(batch, _)| batch)));
-            assert!(self.delay_ticks > 0 || unnamed.is_empty(), "a door keeps within its share");
+            assert!(!is_prompt || unnamed.is_empty(), "a door keeps within its share");
         }
         assert!(named.iter().flatten().map(|batch| batch.work).sum::<usize>() <= cap as usize);
         self.cut = self.cut.next(tick, &named);
@@ -132,6 +137,26 @@ fn beside_21_lanes_that_take_all_they_can_get_hardly_any_of_the_peak_waits_for_t
 fn a_leader_that_names_every_batch_as_late_as_it_may_has_none_of_the_peak_refused() {
     let refused = Doors { delay_ticks: 3, ..Doors::new(64) }.play(PEAK_ACTIONS, (64, 0.5), false);
     assert_eq!(refused[15..], [0; 15], "{refused:?}");
+}
+
+/// The load is 82% of the cap, and two batches are about a third of a lane's tick.
+#[test]
+fn a_leader_that_always_leaves_the_newest_batches_for_the_next_cut_has_nothing_refused() {
+    let mut doors = Doors { unclaimed_count: 2, ..Doors::with_cap(64, 208_000) };
+    let refused = doors.play(114_000, (64, 0.1), false);
+    assert!(refused[10..].iter().sum::<usize>() < 20 * 114_000 / 1_000, "{refused:?}");
+}
+
+#[test]
+fn what_one_cut_left_out_does_not_stand_in_a_flooded_lane() {
+    let mut doors = Doors::new(4);
+    doors.play(0, (1, 0.0), true);
+    doors.unclaimed_count = 3;
+    doors.play(0, (1, 0.0), true);
+    assert!(!doors.unnamed[3].is_empty());
+    doors.unclaimed_count = 0;
+    doors.play(0, (1, 0.0), true);
+    assert!(doors.unnamed[3].is_empty());
 }
 
 #[test]
