@@ -19,6 +19,9 @@ use std::{collections::VecDeque, sync::Arc};
 const LEFT_OUT_CUTS: u32 = 16;
 /// A shortage that lasts so many cuts is the load's. A briefer one is a burst, in which a busy lane needs its headroom.
 const TIGHT_CUTS: u32 = 8;
+/// Behind a door that stays full, work that was held up once would stand in the lane for good. So after this many
+/// such ticks it counts against the door, and the next cut shows whether the leader still holds work up.
+const FULL_TICKS: u32 = 4;
 /// Under a tight cap, all lanes together keep only this part of it in reserve. Without any, lanes that take all they can
 /// get would leave the others no room for chance. With more, a busy lane would refuse work that the cap has room for.
 const HEADROOM_PART: usize = 12;
@@ -46,6 +49,8 @@ pub struct OwnLane {
     is_cap_tight: bool,
     /// Whether the door has turned players away since `peak` last faded.
     was_full: bool,
+    /// In how many ticks in a row it has, since `held_up` was last forgotten.
+    full_count: u32,
     /// How many final cuts in a row have named none of the batches in flight.
     passed_over_count: u32,
     /// The cap that the final cut has from this lane.
@@ -97,6 +102,7 @@ impl OwnLane {
             short_count: 0,
             is_cap_tight: false,
             was_full: false,
+            full_count: 0,
             passed_over_count: 0,
             final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
@@ -212,10 +218,12 @@ impl OwnLane {
         let told_cap = self.batches().next_back().map_or(self.final_cap, |it| it.demand.cap);
         let cap = cap.unwrap_or(told_cap);
         if self.admitted.0 != tick {
+            self.full_count = if self.was_full { self.full_count + 1 } else { 0 };
+            if self.full_count == FULL_TICKS {
+                (self.full_count, self.held_up) = (0, 0);
+            }
             let faded = self.peak * 7 / 8;
             self.peak = if std::mem::take(&mut self.was_full) {
-                // Behind a full door, what a leader held up once would otherwise stand in the lane for good.
-                self.held_up = self.held_up * 7 / 8;
                 faded.max(even_share(&self.founding, cap).saturating_sub(self.headroom(cap)))
             } else if self.short_count > 0 {
                 // Room for a backlog that is gone is taken from a lane that still has one.
@@ -273,9 +281,6 @@ impl OwnLane {
         let last = self.advance_to(head);
         let left_out = self.left_out();
         self.held_up = if had_room { left_out } else { self.held_up.min(left_out) };
-        if !had_room && std::env::var_os("OLD_DOOR").is_some() {
-            self.held_up = 0;
-        }
         let (tick, held_up, admitted) = (cut.closed.0, self.held_up, self.admitted.1);
         tracing::debug!(
             tick,
