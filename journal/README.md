@@ -28,6 +28,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [one-witness](one-witness.md) | How does one machine give a witness 190,000 actions a second, and where does its time go? |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, how far is each step from its limit, and which machines are last? |
 | [record-load](record-load.md) | What did one witness need to hold 190,000 actions a second, and how far is it from the floor? |
+| [doors at the record](doors-at-the-record.md) | Why did doors refuse a load that the machines bore, and who leaves a late witness? |
 | [barriers](barriers.md) | Why did a tick take three times its share of the cores, and what does a busy neighbour cost now? |
 | [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |

@@ -3,6 +3,8 @@
 //! Every witness knows from the final cuts what each lane demands. A gateway's share is as many players
 //! as would bring its lane to [`SLACK`] times the median lane. So half of the witnesses always have room,
 //! and neither the dead nor a third that lies can make the honest ones send their players away.
+//!
+//! A witness that [trails](LaneLoad::TRAILING) has no share, however few its players are.
 
 use hollowmere_witness::LaneLoad;
 
@@ -34,18 +36,22 @@ impl Crowding {
 
     /// Call it once a tick. Returns how many players to ask to move.
     pub fn review(&mut self, players: u64, load: LaneLoad) -> u64 {
-        self.players += NEWEST * (players as f64 - self.players);
-        self.own += NEWEST * (f64::from(load.own) - self.own);
-        self.median += NEWEST * (f64::from(load.median) - self.median);
-        self.share = match load.own {
-            0 => u64::MAX,
-            _ => self.floor.max((self.players * SLACK * self.median / self.own) as u64),
-        };
+        self.share = if load == LaneLoad::TRAILING { 0 } else { self.share_by(players, load) };
         self.strain = match players >= self.share {
             true => (self.strain + 1).min(2 * PATIENCE_TICKS),
             false => self.strain.saturating_sub(1),
         };
-        self.excess(players) / ASKED_DIVISOR
+        self.excess(players).div_ceil(ASKED_DIVISOR)
+    }
+
+    fn share_by(&mut self, players: u64, load: LaneLoad) -> u64 {
+        self.players += NEWEST * (players as f64 - self.players);
+        self.own += NEWEST * (f64::from(load.own) - self.own);
+        self.median += NEWEST * (f64::from(load.median) - self.median);
+        match load.own {
+            0 => u64::MAX,
+            _ => self.floor.max((self.players * SLACK * self.median / self.own) as u64),
+        }
     }
 
     pub fn excess(&self, players: u64) -> u64 {

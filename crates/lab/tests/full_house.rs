@@ -103,6 +103,30 @@ fn a_crowded_witness_sheds_players_and_none_of_them_misses_a_tick() {
     assert!(players.iter().all(|&count| count <= 80 * 7 / 4), "{players:?}");
 }
 
+/// The first leader's machine has the ticks about 300 ms after the others, which is hardly ever overdue for a client.
+#[test]
+fn a_witness_that_has_the_ticks_much_later_than_the_others_sheds_its_players() {
+    let played = play(
+        "name = 'trailing'
+        seed = 1
+        world = { witnesses = 7, citizens = 2000, entities = 4000, state_mb = 1 }
+        network = { round_trip_ms = 200, jitter_ms = 10 }
+        phase = [{ for_s = 30, online = 420, actions_per_s = 400 }]
+        [simulator]
+        slow = { count = 1, scale = 150, work_ms = 330 }
+        sharing_nothing = 0
+        ends_in_blackout = false",
+    );
+    let mut homes = BTreeMap::new();
+    for record in played.bots.iter().filter(|record| matches!(record.what, What::Chose)) {
+        homes.insert(record.citizen, record.witness);
+    }
+    let players =
+        Vec::from_iter((0..7).map(|it| homes.values().filter(|&&home| home == it).count()));
+    let slow = usize::from(played.plan.founding.leaders[0]);
+    assert!(players[slow] < 15, "{players:?}");
+}
+
 #[test]
 fn players_wait_for_each_other_s_updates_only_under_the_cap_that_counts_them() {
     let [apart, shared] = ["witness_mbit_s", "link_mbit_s"].map(|cap| {

@@ -86,7 +86,7 @@ fn two_epochs_share_the_door_and_what_misses_the_last_cut_goes_into_the_next_lan
     assert_eq!(seal_for(FIRST - 1, &mut old, &scene), 2);
 
     let last = Cut { closed: FIRST - 1, ..Cut::first(founding.committees.founders()) };
-    old.handle_final(&last, 512);
+    old.handle_final(&last, 512, false);
     assert_eq!(seal_for(FIRST, &mut old, &scene), 0);
     assert_eq!(seal_for(FIRST, &mut new, &scene), 2);
 }

@@ -52,6 +52,11 @@ pub struct LaneLoad {
     pub median: u32,
 }
 
+impl LaneLoad {
+    /// Of a witness that has the ticks much later than the others, and so should have no players.
+    pub const TRAILING: Self = Self { own: u32::MAX, median: 0 };
+}
+
 /// What a lane can still take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DoorRoom {
