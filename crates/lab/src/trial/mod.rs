@@ -156,7 +156,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let mut follower = workload.follower.map(prepare).transpose()?;
     let prepare = || Phantoms::prepare(&workload, &layout.witnesses[&0]);
     let mut phantoms = workload.world.phantoms.then(prepare).transpose()?;
-    // An overdue first tick ends the first leader's term, and no other phantom can lead as a witness would.
+    // With phantoms, the state must be loaded by then: see `Switch::opens_at_ms`.
     let loading_ms = if workload.world.phantoms { 8_000 } else { 1_000 };
     let founding = world::founding(&workload, roots, unix_ms() + loading_ms)?;
     fs::write(args.out.join(run::FOUNDING), founding.to_json())?;

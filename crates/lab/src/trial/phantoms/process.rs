@@ -77,7 +77,8 @@ impl Process {
         let deaf = Deaf(deaf.map(|(_, inbox)| inbox.clone()).collect());
         let ends =
             cast.phantoms().map(|seat| Ok((seat, self.connect(&context, seat, &inboxes, &deaf)?)));
-        let switch = Arc::new(Switch { cast: *cast, ends: ends.collect::<Result<_>>()? });
+        let (ends, opens_at_ms) = (ends.collect::<Result<_>>()?, founding.founded_at_ms);
+        let switch = Arc::new(Switch { cast: *cast, opens_at_ms, ends });
         let seat = |seat: WitnessId, outbox: Arc<dyn Outbox>| Seat {
             founding: founding.clone(),
             key: self.key(seat),

@@ -9,6 +9,7 @@ use hollowmere_protocol::{WitnessId, decode};
 use parking_lot::Mutex;
 
 use super::{Cast, REAL, report::Tally};
+use crate::run::unix_ms;
 
 /// No batch is this short, and a request for a lane's dictionary is.
 const KEYS_REQUEST_BYTES_MAX: usize = 64;
@@ -24,12 +25,18 @@ pub struct Ends {
 
 pub struct Switch {
     pub cast: Cast,
+    /// The first term is lost if the witnesses meet long before the first tick, or long after it. No later leader would be
+    /// the phantom that is made to lead, so nothing passes until all have loaded their state and the world is founded.
+    pub opens_at_ms: u64,
     pub ends: BTreeMap<WitnessId, Ends>,
 }
 
 impl Switch {
     /// What is for all reaches no deaf phantom.
     pub fn send(&self, from: WitnessId, to: To, channel: Channel, message: Bytes) {
+        if unix_ms() < self.opens_at_ms {
+            return;
+        }
         let Cast { leader, model, .. } = self.cast;
         let seats = match to {
             To::All if leader == REAL => &[REAL, model][..],
