@@ -10,7 +10,7 @@ use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
 use std::cell::Cell;
 use thread_local::ThreadLocal;
 use wasmtime::{
-    Config, Engine, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
+    Config, Engine, Global, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
 };
 use zerocopy::IntoBytes;
 
@@ -79,6 +79,7 @@ struct Instance {
     enter: TypedFunc<(u32, i64), (u32, u64)>,
     memory: Memory,
     marks: Memory,
+    fuel: Global,
 }
 
 fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
@@ -141,8 +142,9 @@ impl Instance {
         let memory = instance.get_memory(&mut store, rewrite::MEMORY).context("no memory")?;
         let marks = instance.get_memory(&mut store, rewrite::MARKS).context("no marks")?;
         let enter = instance.get_typed_func(&mut store, rewrite::ENTER)?;
+        let fuel = instance.get_global(&mut store, rewrite::FUEL).context("no fuel")?;
         store.data_mut().memory = Some(memory);
-        Ok(Box::new(Self { store, enter, memory, marks }))
+        Ok(Box::new(Self { store, enter, memory, marks, fuel }))
     }
 
     #[inline]
@@ -172,10 +174,19 @@ impl Instance {
     ) -> Result<(Answer, &[u8], u64), Stop> {
         let fuel = fuel.try_into().unwrap_or(i64::MAX);
         let enter = || self.enter.call(&mut self.store, (entry, fuel));
-        let (at, left) = stack::run_with(stack_bytes, enter).map_err(Stop::of)?;
+        let (at, left) = stack::run_with(stack_bytes, enter).map_err(|it| self.stop(it))?;
         let memory = self.memory.data(&self.store);
         let answer: Answer = imports::read(memory, at).ok_or(Stop::BadAddress)?;
         Ok((answer, imports::bytes(memory, answer.bytes).ok_or(Stop::BadAddress)?, left))
+    }
+
+    /// A trap does not count if the fuel had run out before it.
+    #[cold]
+    fn stop(&mut self, error: wasmtime::Error) -> Stop {
+        match Stop::of(error) {
+            Stop::Trap(_) if self.fuel.get(&mut self.store).unwrap_i64() < 0 => Stop::OutOfFuel,
+            stop => stop,
+        }
     }
 
     /// Makes all but the globals new, which `enter` sets. Returns false if the memory has grown.

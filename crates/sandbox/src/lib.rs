@@ -11,6 +11,7 @@ mod about;
 mod cache;
 mod cards;
 mod costs;
+mod flow;
 mod imports;
 mod instance;
 mod library;
