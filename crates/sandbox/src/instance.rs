@@ -70,9 +70,14 @@ pub struct Compiled {
     image: Image,
     inbox: u32,
     stack_bytes: usize,
-    /// Empty during a call, so that one which panics leaves no instance behind.
-    kept: ThreadLocal<Cell<Option<Box<Instance>>>>,
+    kept: ThreadLocal<Kept>,
 }
+
+/// Empty during a call, so that one which panics leaves no instance behind. Each call so writes it
+/// twice, and two threads must not share its cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Kept(Cell<Option<Box<Instance>>>);
 
 struct Instance {
     store: Store<Host>,
@@ -119,7 +124,7 @@ impl Compiled {
         fuel: &mut u64,
         read: impl FnOnce(Answer, &[u8]) -> T,
     ) -> Result<T, Stop> {
-        let kept = self.kept.get_or_default();
+        let Kept(kept) = self.kept.get_or_default();
         let new = || Instance::new(&self.module).unwrap_or_else(|error| machine_failed(error));
         let mut instance = kept.take().unwrap_or_else(new);
         instance.fill_inbox(self.inbox, request);
