@@ -162,7 +162,11 @@ impl Turns<'_> {
                 turns
             }
             Task::Alone(turns, kind) => {
-                Vec::from_iter(turns.iter().filter(|it| it.kind == kind).map(|it| it.group))
+                // Their order is free, and like after like suits the processor's caches and predictions.
+                let mut order = Vec::with_capacity(turns.len());
+                order.extend(turns.iter().filter(|it| it.kind == kind).map(|it| it.group));
+                order.sort_by_key(|&turn| plan.turns[turn as usize].tag);
+                order
             }
         };
         Runner::new(self, plan, &turns).take_groups(&turns, |turn| plan.turns[turn as usize].group)
