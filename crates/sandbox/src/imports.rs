@@ -179,9 +179,10 @@ fn page(mut caller: Caller, id: u32, number: u32, to: u32) -> Result<u32> {
         return Err(Stop::NoLedger.into());
     }
     let Some(page) = with_ledger(|ledger| Ok(ledger.page(id, number)))? else { return Ok(NONE) };
-    let (memory, host) = open(&mut caller);
-    host.room(memory, to, page.len())?.copy_from_slice(&page);
-    Ok(page.len() as u32)
+    let ((memory, host), length) = (open(&mut caller), page.len());
+    host.room(memory, to, length)?.copy_from_slice(&page);
+    LEDGER.with(|ledger| ledger.spares().map(|spares| spares.keep(page)));
+    Ok(length as u32)
 }
 
 fn set_page(mut caller: Caller, id: u32, number: u32, at: u32, length: u32) -> Result<()> {

@@ -6,7 +6,7 @@ use crate::{
 };
 use hollowmere_game::{Applied, Call, Context, Json, OUTCOME_BYTES_MAX, Subject, Waiting};
 use hollowmere_guest::abi::{Answer, Head, RawCall, RawHint, entry, flag, subject};
-use hollowmere_state::{CallLedger, Discipline, Ending, Entry, Hint, Rules, fuel};
+use hollowmere_state::{CallLedger, Discipline, Ending, Entry, Hint, Rules, Spares, fuel};
 use std::borrow::Cow;
 use zerocopy::FromBytes;
 
@@ -67,7 +67,8 @@ impl Rules for Module {
             }
         };
         let request = Request::new(number, context, about, &input);
-        let read = |answer, bytes: &[u8]| ending(entry, answer, bytes);
+        let spare = Spares::buffer(ledger.spares());
+        let read = |answer, bytes: &[u8]| ending(entry, answer, bytes, spare);
         match imports::lend(ledger, || self.compiled.call(request, fuel, read)) {
             Ok(ending) => ending,
             Err(Stop::OutOfFuel) => Ending::OutOfFuel,
@@ -127,18 +128,19 @@ impl Rules for Module {
 }
 
 #[inline]
-fn ending(entry: &mut Entry, Answer { word, flags, .. }: Answer, bytes: &[u8]) -> Ending {
-    let mut applied = Applied::default();
+fn ending(entry: &mut Entry, answer: Answer, bytes: &[u8], spare: Vec<u8>) -> Ending {
+    let Answer { word, flags, .. } = answer;
+    let mut applied = Applied { outcome: spare, ..Applied::default() };
     match entry {
         Entry::Apply(_) => {
-            applied.outcome = outcome(bytes).into();
+            applied.outcome.extend_from_slice(outcome(bytes));
             applied.has_earned = flags & flag::HAS_EARNED != 0;
             applied.settle = (flags & flag::SETTLES != 0).then_some(word);
         }
         Entry::MayJoin(..) | Entry::Join(..) if flags & flag::REFUSES_JOIN != 0 => {
             return Ending::Refused;
         }
-        Entry::Join(..) => applied.outcome = outcome(bytes).into(),
+        Entry::Join(..) => applied.outcome.extend_from_slice(outcome(bytes)),
         Entry::Settle(_, waiting) => {
             if read_outcomes(waiting, bytes).is_none() {
                 return Ending::Trapped(": it answered with too few outcomes".into());

@@ -127,7 +127,7 @@ impl<'a, S: Storage> Guarded<'a, S> {
         self.check_id(id)?;
         let world = self.context.world;
         let entity = Entity { area: entity.area.filter(|&area| world.contains(area)), ..*entity };
-        let (actor, spare) = (self.terms.actor, Spares::record(&mut self.storage));
+        let (actor, spare) = (self.terms.actor, Spares::buffer(self.storage.spares()));
         let record = match actor {
             Some((actor, account)) if actor == id => {
                 self.has_written_actor = true;
@@ -187,6 +187,10 @@ fn is_default(Entity { area, sights, body }: &Entity) -> bool {
 impl<S: Storage> CallLedger for Guarded<'_, S> {
     fn has_failed(&self) -> bool {
         self.failure.get().is_some()
+    }
+
+    fn spares(&mut self) -> Option<&mut Spares> {
+        self.storage.spares()
     }
 }
 

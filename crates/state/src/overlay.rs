@@ -12,15 +12,16 @@ pub(crate) struct Overlay<'a, S> {
     pub pending: Pending,
 }
 
-/// Most calls write one or two records and nothing else, and those take no allocation here.
+/// Most calls write one or two records and nothing else.
 #[derive(Default, PartialEq)]
 pub(crate) struct Pending {
     first: [Option<Record>; 2],
     rest: Option<Box<Rest>>,
 }
 
+/// A storage's [`Spares`] keep an empty one.
 #[derive(Default, PartialEq)]
-struct Rest {
+pub(crate) struct Rest {
     records: Vec<Record>,
     /// Into `records`.
     places: HashMap<EntityId, u32>,
@@ -49,10 +50,6 @@ impl Pending {
         });
         Some(&found?.1)
     }
-
-    fn rest(&mut self) -> &mut Rest {
-        self.rest.get_or_insert_default()
-    }
 }
 
 impl<'a, S: Storage> Overlay<'a, S> {
@@ -64,12 +61,22 @@ impl<'a, S: Storage> Overlay<'a, S> {
         for (id, record) in self.pending.first.iter_mut().filter_map(Option::take) {
             self.under.set_record(id, record);
         }
-        let Some(rest) = self.pending.rest.take() else { return };
-        rest.records.into_iter().for_each(|(id, record)| self.under.set_record(id, record));
-        for ((id, number), page) in rest.pages {
+        let Some(mut rest) = self.pending.rest.take() else { return };
+        rest.places = HashMap::default();
+        rest.records.drain(..).for_each(|(id, record)| self.under.set_record(id, record));
+        // Unlike any other way to empty the map, this keeps its first node.
+        while let Some(((id, number), page)) = rest.pages.pop_first() {
             self.under.set_page(id, number, page);
         }
-        rest.notes.into_iter().for_each(|note| self.under.note(note));
+        rest.notes.drain(..).for_each(|note| self.under.note(note));
+        if let Some(spares) = self.under.spares() {
+            spares.rest = Some(rest);
+        }
+    }
+
+    fn rest(&mut self) -> &mut Rest {
+        let spare = || self.under.spares().and_then(|it| it.rest.take()).unwrap_or_default();
+        self.pending.rest.get_or_insert_with(spare)
     }
 }
 
@@ -86,7 +93,7 @@ impl<S: Storage> Storage for Overlay<'_, S> {
         if let Some(place) = first.find(|it| it.as_ref().is_none_or(|it| it.0 == id)) {
             return *place = Some((id, record));
         }
-        let Rest { records, places, .. } = self.pending.rest();
+        let Rest { records, places, .. } = self.rest();
         let place = *places.entry(id).or_insert(records.len() as u32);
         match records.get_mut(place as usize) {
             Some(old) => old.1 = record,
@@ -95,7 +102,7 @@ impl<S: Storage> Storage for Overlay<'_, S> {
     }
 
     fn page_count(&mut self, id: EntityId) -> u32 {
-        let last = self.pending.rest().pages.range((id, 0)..=(id, u32::MAX)).next_back();
+        let last = self.rest().pages.range((id, 0)..=(id, u32::MAX)).next_back();
         last.map_or(0, |((_, number), _)| number + 1).max(self.under.page_count(id))
     }
 
@@ -107,7 +114,7 @@ impl<S: Storage> Storage for Overlay<'_, S> {
     }
 
     fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
-        self.pending.rest().pages.insert((id, number), page);
+        self.rest().pages.insert((id, number), page);
     }
 
     fn parent(&self) -> Option<&dyn Parent> {
@@ -115,7 +122,7 @@ impl<S: Storage> Storage for Overlay<'_, S> {
     }
 
     fn note(&mut self, note: Note) {
-        self.pending.rest().notes.push(note);
+        self.rest().notes.push(note);
     }
 
     fn spares(&mut self) -> Option<&mut Spares> {

@@ -310,7 +310,7 @@ fn conclude(
 
 /// Keeps the entity as it is.
 pub(crate) fn set_account(storage: &mut impl Storage, id: EntityId, account: &Account) {
-    let spare = Spares::record(storage);
+    let spare = Spares::buffer(storage.spares());
     let entity = storage.record(id).and_then(hollowmere_game::Entity::of_record);
     let record = account.record_in(spare, &entity.unwrap_or_default());
     storage.set_record(id, record);

@@ -3,7 +3,7 @@
 //! Only numbers and bytes cross it, and nothing unwinds across it but a failure of the engine or the
 //! machine. So an implementation may be [compiled in](crate::Native), or run the rules in a sandbox.
 
-use crate::{ExecuteError, Native, World, fault::Occasion};
+use crate::{ExecuteError, Native, Spares, World, fault::Occasion};
 use hollowmere_game::{
     Applied, Call, Context, EntityId, Game, Json, Ledger, Reads, Subject, Waiting,
 };
@@ -105,6 +105,11 @@ pub enum Ending {
 pub trait CallLedger: Ledger {
     /// Whether the call has overspent its steps, or broken a limit of a strict version.
     fn has_failed(&self) -> bool;
+
+    /// From which an outcome may take its memory, and to which a page that was read may return.
+    fn spares(&mut self) -> Option<&mut Spares> {
+        None
+    }
 }
 
 /// What an action will probably do. A wrong hint costs time, and changes no result.

@@ -1,6 +1,6 @@
 //! What a call of the rules runs against.
 
-use crate::{Damaged, Fault, Timer};
+use crate::{Damaged, Fault, Timer, overlay::Rest};
 use hollowmere_protocol::{Area, EntityId, account::Key};
 
 /// Whole records and pages. A read returns what was last set.
@@ -27,7 +27,7 @@ pub trait Storage {
     /// Keeps this for the end of the tick, if the storage is part of one.
     fn note(&mut self, _note: Note) {}
 
-    /// A storage that runs many actions keeps some, which saves each two allocations.
+    /// A storage that runs many actions keeps some, which saves each several allocations.
     fn spares(&mut self) -> Option<&mut Spares> {
         None
     }
@@ -36,19 +36,24 @@ pub trait Storage {
 /// Memory that an earlier action has finished with, and that is still in the processor's cache.
 #[derive(Default)]
 pub struct Spares {
-    pub(crate) records: Vec<Vec<u8>>,
+    buffers: Vec<Vec<u8>>,
+    pub(crate) rest: Option<Box<Rest>>,
     pub(crate) keys: Vec<Key>,
 }
 
 impl Spares {
-    pub(crate) fn record(storage: &mut impl Storage) -> Vec<u8> {
-        storage.spares().and_then(|it| it.records.pop()).unwrap_or_default()
+    /// An empty one.
+    #[inline]
+    pub fn buffer(spares: Option<&mut Self>) -> Vec<u8> {
+        spares.and_then(|it| it.buffers.pop()).unwrap_or_default()
     }
 
-    /// Few are kept, since each is as long as the longest record that it has held.
-    pub(crate) fn keep_record(&mut self, record: Option<Vec<u8>>) {
-        if self.records.len() < 16 {
-            self.records.extend(record);
+    /// Few are kept, since each is as long as the most that it has held.
+    #[inline]
+    pub fn keep(&mut self, mut buffer: Vec<u8>) {
+        if self.buffers.len() < 16 {
+            buffer.clear();
+            self.buffers.push(buffer);
         }
     }
 }

@@ -81,10 +81,24 @@ pub(crate) fn read_each(wanted: &[(&Pages, u32)]) -> Vec<Option<Vec<u8>>> {
 impl Pages {
     /// `None` if there is no page of this number. May block on the disk.
     pub fn read(&self, entity: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
+        self.read_in(Vec::new(), entity, number)
+    }
+
+    /// The same, and a page that is in memory is copied to `spare`.
+    pub fn read_in(
+        &self,
+        mut spare: Vec<u8>,
+        entity: EntityId,
+        number: u32,
+    ) -> Result<Option<Vec<u8>>, Damaged> {
         let Some((book, index)) = self.open(number) else { return Ok(None) };
-        let (hash, bytes) = (book.page(index).hash, book.bytes(index).map(Vec::from));
+        if let Some(bytes) = book.bytes(index) {
+            bytes.clone_into(&mut spare);
+            return Ok(Some(spare));
+        }
+        let hash = book.page(index).hash;
         drop(book);
-        let bytes = bytes.or_else(|| read_each(&[(self, number)]).pop()?);
+        let bytes = read_each(&[(self, number)]).pop().flatten();
         bytes.map(Some).ok_or(Damaged(PageName { entity, number, hash }))
     }
 

@@ -12,14 +12,17 @@ use crate::{
 };
 use hollowmere_protocol::{Domain, Founding, Hash};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use std::{
     collections::VecDeque,
     sync::{Arc, Weak},
 };
 
 type WeakBook = Weak<Mutex<Book>>;
-/// An entity's pages, and what is written to them, by rising number and without a gap.
-pub(crate) type Writes<'a> = (&'a Pages, Vec<(u32, Vec<u8>)>);
+/// Written pages of one entity, by rising number.
+pub(crate) type PageWrites = SmallVec<[(u32, Vec<u8>); 1]>;
+/// An entity's pages, and what is written to them, which leaves no gap.
+pub(crate) type Writes<'a> = (&'a Pages, PageWrites);
 
 /// The pages that one tick wrote and that no patch describes, for [`crate::Store::spill`]. They are
 /// only in memory so far. This keeps none of them alive.
@@ -252,7 +255,7 @@ mod tests {
 
         warm.prefetch(&Vec::from_iter(lists.iter().map(|pages| (pages, 0))));
         assert_eq!(lists.iter().filter(is_warm).count(), 10);
-        let shorten = |(at, pages)| warm.write_each(vec![(pages, vec![(0, vec![at; 3_999])])]).0;
+        let shorten = |(at, pages)| warm.write_each(vec![(pages, [(0, vec![at; 3_999])].into())]).0;
         let patched = Vec::from_iter((0..).zip(&lists).flat_map(shorten));
         assert!((1..=10).contains(&lists.iter().chain(&patched).filter(is_warm).count()));
     }

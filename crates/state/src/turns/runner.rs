@@ -2,7 +2,7 @@
 
 use super::{Turns, plan::Plan};
 use crate::{
-    Damaged, Threads,
+    Damaged, Storage, Threads,
     cache::{BATCH, prefetch},
     draft::{Draft, Earlier, Written},
     entities::Span,
@@ -44,8 +44,8 @@ impl Run {
         }
     }
 
-    pub fn push_outcome(&mut self, action: usize, group: u32, applied: Option<Applied>) {
-        let bytes = applied.as_ref().map(|it| Span::append(&mut self.outcome_bytes, &it.outcome));
+    pub fn push_outcome(&mut self, action: usize, group: u32, applied: Option<&Applied>) {
+        let bytes = applied.map(|it| Span::append(&mut self.outcome_bytes, &it.outcome));
         let settle = applied.and_then(|applied| applied.settle);
         self.waits |= settle.is_some();
         self.outcomes.push(Outcome { action: action as u32, group, bytes, settle });
@@ -101,7 +101,10 @@ impl<'a> Runner<'a> {
         self.draft.expect(start..start + self.plan.hinted(turn).count());
         for at in self.plan.turns[turn as usize].actions() {
             let applied = self.tick.play.apply(&mut self.draft, &self.tick.actions[at])?;
-            self.run.push_outcome(at, group, applied);
+            self.run.push_outcome(at, group, applied.as_ref());
+            if let (Some(applied), Some(spares)) = (applied, self.draft.spares()) {
+                spares.keep(applied.outcome);
+            }
         }
         Ok(())
     }

@@ -220,7 +220,9 @@ pub(super) fn settle<'a>(
     let bodies = places.iter().map(|&at| &actions[at].body).enumerate();
     let settled = play.settle(&mut draft, bodies, &mut results).map(|()| {
         let mut run = Run::for_turns(places.len());
-        places.iter().zip(results).for_each(|(&at, applied)| run.push_outcome(at, SERIAL, applied));
+        for (&at, applied) in places.iter().zip(results) {
+            run.push_outcome(at, SERIAL, applied.as_ref());
+        }
         draft.move_to(&mut run.written, SERIAL);
         run.written.hash_pages(warm, threads);
         run
