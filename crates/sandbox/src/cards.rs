@@ -7,7 +7,7 @@
 use crate::validate::{FIRST_PAGES_MAX, PAGE_BYTES, PAGES_MAX};
 use std::ops::Range;
 
-pub const SHIFT: u32 = 8;
+pub const SHIFT: u32 = 9;
 pub const BYTES: usize = 1 << SHIFT;
 /// An address may lie at the end of its card. An offset adds less than a card, and a store 8 bytes.
 const SPILL_BYTES: usize = BYTES + 8;
@@ -24,23 +24,30 @@ pub struct Image {
 }
 
 /// One bit for each card.
+#[derive(Default)]
 pub struct Marked([u64; COUNT / 64]);
 
 impl Marked {
-    /// Reads the marks in the second memory, and clears them.
+    /// For a write of the engine's.
     #[inline]
-    pub fn take(marks: &mut [u8]) -> Self {
-        let mut marked = [0; COUNT / 64];
-        for (line, bits) in marks[..COUNT].as_chunks_mut::<64>().0.iter_mut().zip(&mut marked) {
+    pub fn add(&mut self, range: Range<usize>) {
+        for card in range.start >> SHIFT..range.end.div_ceil(BYTES).min(COUNT) {
+            self.0[card / 64] |= 1 << (card % 64);
+        }
+    }
+
+    /// Adds the marks in the second memory, and clears them.
+    #[inline]
+    pub fn take_from(&mut self, marks: &mut [u8]) {
+        for (line, bits) in marks[..COUNT].as_chunks_mut::<64>().0.iter_mut().zip(&mut self.0) {
             if line.iter().fold(0, |all, mark| all | mark) != 0 {
                 // Each mark is 0 or 1, and the product gathers eight of them in its top byte.
                 let gather = |word| u64::from_le_bytes(word).wrapping_mul(0x0102_0408_1020_4080);
                 let words = line.as_chunks().0.iter();
-                *bits = words.rfold(0, |bits, &word| bits << 8 | gather(word) >> 56);
+                *bits |= words.rfold(0, |bits, &word| bits << 8 | gather(word) >> 56);
                 *line = [0; 64];
             }
         }
-        Self(marked)
     }
 }
 
@@ -56,8 +63,8 @@ impl Image {
     }
 
     #[inline]
-    pub fn restore_marked(&self, memory: &mut [u8], Marked(marked): Marked) {
-        for (line, mut bits) in marked.into_iter().enumerate() {
+    pub fn restore_marked(&self, memory: &mut [u8], Marked(marked): &Marked) {
+        for (line, mut bits) in marked.iter().copied().enumerate() {
             while bits != 0 {
                 let first = bits.trailing_zeros();
                 let end = first + (bits >> first).trailing_ones();
@@ -69,7 +76,7 @@ impl Image {
     }
 
     #[inline]
-    pub fn restore(&self, memory: &mut [u8], range: Range<usize>) {
+    fn restore(&self, memory: &mut [u8], range: Range<usize>) {
         let range = range.start.min(self.bytes.len())..range.end.min(self.bytes.len());
         if range.end <= self.data.start || range.start >= self.data.end {
             memory[range].fill(0);

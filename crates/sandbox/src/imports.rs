@@ -1,10 +1,9 @@
 //! All that a module can call. A bad address ends its call, as any trap does.
 
-use crate::{instance::Stop, rewrite};
+use crate::{cards::Marked, instance::Stop, rewrite};
 use hollowmere_game::{Entity, PAGE_BYTES_MAX};
 use hollowmere_guest::abi::{NONE, RawEntity, Span, area_of, entry};
 use hollowmere_state::CallLedger;
-use std::ops::Range;
 use wasmparser::{
     FuncType,
     ValType::{I32, I64},
@@ -33,7 +32,7 @@ pub struct Host {
     /// What `take` copies.
     pub pending: Vec<u8>,
     /// Where the engine has written in the module's memory.
-    pub written: Vec<Range<usize>>,
+    pub written: Marked,
     /// How far the native stack reached when a call was last stopped.
     pub stopped_at: usize,
 }
@@ -65,14 +64,7 @@ impl Host {
     ) -> Result<&'a mut [u8], Stop> {
         let range = at as usize..(at as usize).saturating_add(length);
         let room = memory.get_mut(range.clone()).ok_or(Stop::BadAddress)?;
-        match self.written.last_mut() {
-            // Entities that are read one after another lie close together.
-            Some(last) if (last.start..last.end + 512).contains(&range.start) => {
-                last.end = last.end.max(range.end);
-            }
-            _ if length == 0 => {}
-            _ => self.written.push(range),
-        }
+        self.written.add(range);
         Ok(room)
     }
 }

@@ -1,7 +1,7 @@
 //! One call of a compiled module, in an instance that is as good as new.
 
 use crate::{
-    cards::{Image, Marked},
+    cards::Image,
     imports::{self, Host},
     rewrite, stack,
     validate::Valid,
@@ -196,10 +196,10 @@ impl Instance {
 
     /// Makes all but the globals new, which `enter` sets. Returns false if the memory has grown.
     fn restore(&mut self, image: &Image) -> bool {
-        let marked = Marked::take(self.marks.data_mut(&mut self.store));
+        let (marks, host) = self.marks.data_and_store_mut(&mut self.store);
+        host.written.take_from(marks);
         let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
-        image.restore_marked(memory, marked);
-        host.written.drain(..).for_each(|range| image.restore(memory, range));
+        image.restore_marked(memory, &std::mem::take(&mut host.written));
         host.pending.clear();
         memory.len() == image.bytes().len()
     }
