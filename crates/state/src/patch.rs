@@ -5,6 +5,7 @@
 //! the old bytes, so a page's patch grows while the page stays on disk.
 
 use crate::varint;
+use smallvec::SmallVec;
 
 /// Nothing longer is patched, which bounds what a damaged patch can allocate.
 const BYTES_MAX: usize = 8 << 10;
@@ -89,7 +90,7 @@ impl Differ {
             return None;
         }
         self.find_copies(old, new, length_max)?;
-        let (mut runs, mut done) = (Vec::with_capacity(32), 0);
+        let (mut runs, mut done) = (SmallVec::<[Run; 32]>::new(), 0);
         for &(at, from, length) in &self.copies {
             runs.extend((done < at).then(|| Run::Spelled(&new[done..at])));
             match earlier {

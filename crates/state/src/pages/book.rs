@@ -1,12 +1,13 @@
-//! Every version of one entity's pages that some world still names, in one array under one lock.
+//! Every version of one entity's pages that some world still names, under one lock.
 //!
 //! An edition picks one version for each page number. Nearly all books have a single edition. Then
 //! a page's index is its number, nothing is counted, and a page takes 40 bytes.
 
-use super::{Location, PageFile, StoredPage};
+use super::{Location, PageFile, StoredPage, editions::Editions};
 use crate::cache::prefetch;
 use hollowmere_protocol::Hash;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 #[derive(Clone, Copy)]
@@ -38,21 +39,6 @@ struct Held {
     bytes: Option<Box<[u8]>>,
 }
 
-struct Editions {
-    /// For each page, how many editions pick it.
-    uses: Vec<u32>,
-    /// The indexes that hold no page.
-    free: Vec<u32>,
-    /// Each edition's id and its pages' indexes, oldest first.
-    picks: Vec<(u32, Box<[u32]>)>,
-}
-
-impl Editions {
-    fn position(&self, id: u32) -> usize {
-        self.picks.iter().rposition(|picks| picks.0 == id).expect("the edition is alive")
-    }
-}
-
 impl Book {
     pub fn of_missing(hashes: Vec<Hash>) -> Self {
         let pages = hashes.iter().map(|&hash| Page { hash, location: None }).collect();
@@ -77,46 +63,49 @@ impl Book {
     /// Asks for all of each book but its pages' bytes, a pointer at a time, so that the waits overlap.
     pub fn prefetch_each<'a>(books: impl Iterator<Item = &'a Mutex<Self>> + Clone) {
         books.clone().for_each(prefetch);
-        for depth in 1..=3 {
-            books.clone().filter_map(Mutex::try_lock).for_each(|book| book.prefetch(depth));
+        for book in books.clone().filter_map(Mutex::try_lock) {
+            _ = (prefetch(&*book.pages), prefetch(&*book.held));
+            book.editions.as_deref().map(prefetch);
         }
-    }
-
-    /// Of the memory that is so many pointers away.
-    fn prefetch(&self, depth: u8) {
-        match (depth, self.editions.as_deref()) {
-            (1, editions) => {
-                _ = (prefetch(&*self.pages), prefetch(&*self.held), editions.map(prefetch))
-            }
-            (2, Some(it)) => _ = (prefetch(&*it.picks), prefetch(&*it.uses), prefetch(&*it.free)),
-            (3, Some(it)) => _ = it.picks.last().map(|newest| prefetch(&*newest.1)),
-            _ => {}
-        }
+        books
+            .filter_map(Mutex::try_lock)
+            .for_each(|it| it.editions.iter().for_each(|it| it.prefetch()));
     }
 
     pub fn is_in(&self, file: &Arc<PageFile>) -> bool {
         self.file.as_ref().is_some_and(|own| Arc::ptr_eq(own, file))
     }
 
-    pub fn pages(&self) -> &[Page] {
-        &self.pages
+    /// By index. Some may be vacant, and have no location.
+    pub fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.pages.iter().chain(self.added())
+    }
+
+    fn added(&self) -> &[Page] {
+        self.editions.as_ref().map_or(&[], |it| &it.added[..])
     }
 
     pub fn page(&self, index: u32) -> &Page {
-        &self.pages[index as usize]
+        match (index as usize).checked_sub(self.pages.len()) {
+            None => &self.pages[index as usize],
+            Some(at) => &self.added()[at],
+        }
+    }
+
+    fn page_mut(&mut self, index: u32) -> &mut Page {
+        match (index as usize).checked_sub(self.pages.len()) {
+            None => &mut self.pages[index as usize],
+            Some(at) => &mut self.editions().added[at],
+        }
     }
 
     pub fn index(&self, edition: u32, number: u32) -> u32 {
-        self.editions
-            .as_ref()
-            .map_or(number, |it| it.picks[it.position(edition)].1[number as usize])
+        self.editions.as_ref().map_or(number, |it| it.indexes(edition)[number as usize])
     }
 
-    pub fn indexes(&self, edition: u32) -> Vec<u32> {
-        match &self.editions {
-            Some(editions) => editions.picks[editions.position(edition)].1.to_vec(),
-            None => (0..self.pages.len() as u32).collect(),
-        }
+    /// In place of what `indexes` held.
+    pub fn copy_indexes(&mut self, edition: u32, indexes: &mut Vec<u32>) {
+        self.editions().indexes(edition).clone_into(indexes);
     }
 
     pub fn bytes(&self, index: u32) -> Option<&[u8]> {
@@ -174,40 +163,24 @@ impl Book {
     /// From now on the page is whole in that slot, and nowhere else. Its old slot is not freed.
     pub fn relocate(&mut self, index: u32, location: Option<Location>) -> Option<Location> {
         self.let_go(index);
-        std::mem::replace(&mut self.pages[index as usize].location, location)
+        std::mem::replace(&mut self.page_mut(index).location, location)
     }
 
     /// Returns its index, which an edition must pick before the lock is released.
     pub fn add_page(&mut self, page: Page) -> u32 {
-        let count = self.pages.len();
-        let editions = self.editions();
-        if editions.free.is_empty() {
-            let longer = count + (count / 4).max(2);
-            editions.uses.resize(longer, 0);
-            editions.free.extend((count as u32..longer as u32).rev());
-            let vacant = std::iter::repeat_n(Page { location: None, ..page }, longer - count);
-            self.pages = self.pages.iter().copied().chain(vacant).collect();
-        }
-        let index = self.editions().free.pop().expect("room was made");
-        self.pages[index as usize] = page;
+        let index = self.editions().take_index(Page { location: None, ..page });
+        *self.page_mut(index) = page;
         index
     }
 
     /// Returns its id. Some edition must be alive.
-    pub fn add_edition(&mut self, indexes: Vec<u32>) -> u32 {
-        let Editions { uses, picks, .. } = self.editions();
-        indexes.iter().for_each(|&index| uses[index as usize] += 1);
-        let mut id = picks[picks.len() - 1].0;
-        while picks.iter().any(|picks| picks.0 == id) {
-            id = id.wrapping_add(1);
-        }
-        picks.push((id, indexes.into()));
-        id
+    pub fn add_edition(&mut self, indexes: &[u32]) -> u32 {
+        self.editions().add(indexes)
     }
 
     /// Frees what only this edition needed.
     pub fn remove_edition(&mut self, id: u32) {
-        let Some(mut editions) = self.editions.take() else {
+        let Some(editions) = &mut self.editions else {
             while let Some(last) = self.held.last() {
                 self.let_go(last.index);
             }
@@ -215,41 +188,38 @@ impl Book {
             self.file.iter().for_each(|file| file.release(pages.iter().flat_map(|it| it.location)));
             return;
         };
-        for index in editions.picks.remove(editions.position(id)).1 {
-            editions.uses[index as usize] -= 1;
-            if editions.uses[index as usize] == 0 {
-                editions.free.push(index);
-                let slot = self.relocate(index, None);
-                if slot.is_some() && self.pages.iter().all(|page| page.location != slot) {
-                    self.file.iter().for_each(|file| file.release(slot));
-                }
+        let (freed, only) = (editions.remove(id), editions.only());
+        for index in freed {
+            let slot = self.relocate(index, None);
+            if slot.is_some() && self.pages().all(|page| page.location != slot) {
+                self.file.iter().for_each(|file| file.release(slot));
             }
         }
-        match &editions.picks[..] {
-            [(id, indexes)] => self.renumber(*id, indexes),
-            _ => self.editions = Some(editions),
+        if let Some(id) = only {
+            self.renumber(id);
         }
     }
 
     /// Puts the pages of the one edition that is left in the order of their numbers.
-    fn renumber(&mut self, id: u32, indexes: &[u32]) {
-        let mut held = Vec::with_capacity(self.held.len());
-        for (number, &index) in (0..).zip(indexes) {
-            if let Ok(at) = self.find(index) {
-                let old = std::mem::replace(&mut self.held[at], Held { index, ..Held::default() });
-                held.push(Held { index: number, ..old });
-            }
+    fn renumber(&mut self, id: u32) {
+        let indexes = self.editions.as_ref().expect("they were counted").indexes(id);
+        let pages: SmallVec<[Page; 16]> = indexes.iter().map(|&index| *self.page(index)).collect();
+        let numbers =
+            (0..).zip(indexes).filter_map(|(number, &it)| Some((self.find(it).ok()?, number)));
+        let numbers: SmallVec<[(usize, u32); 16]> = numbers.collect();
+        assert_eq!(numbers.len(), self.held.len(), "all other pages were let go");
+        numbers.into_iter().for_each(|(at, number)| self.held[at].index = number);
+        self.held.sort_unstable_by_key(|held| held.index);
+        self.held.shrink_to_fit();
+        match pages.len() == self.pages.len() {
+            true => self.pages.copy_from_slice(&pages),
+            false => self.pages = pages[..].into(),
         }
-        self.pages = indexes.iter().map(|&index| *self.page(index)).collect();
-        (self.held, self.only_edition) = (held, id);
+        (self.editions, self.only_edition) = (None, id);
     }
 
     fn editions(&mut self) -> &mut Editions {
-        let (count, id) = (self.pages.len(), self.only_edition);
-        self.editions.get_or_insert_with(|| {
-            let picks = vec![(id, (0..count as u32).collect())];
-            Box::new(Editions { uses: vec![1; count], free: Vec::new(), picks })
-        })
+        self.editions.get_or_insert_with(|| Editions::new(self.only_edition, self.pages.len()))
     }
 
     fn find(&self, index: u32) -> Result<usize, usize> {

@@ -239,7 +239,7 @@ impl PageFile {
         if book.is_in(self) {
             return;
         }
-        for index in 0..book.pages().len() as u32 {
+        for index in 0..book.pages().count() as u32 {
             if book.page(index).location.is_some() {
                 let bytes = super::read::read_locked(&book, index);
                 book.relocate(index, None);
@@ -260,5 +260,5 @@ fn relocate((pages, number): (&Pages, u32), to: Location) -> Option<Pages> {
     let (mut book, index) = pages.open(number)?;
     let location = Some(book.relocate(index, Some(to))?);
     let holder = book.add_page(Page { hash: Hash::EMPTY, location });
-    Some(Pages::edition(&pages.0.as_ref()?.book, &mut book, vec![holder], Hash::EMPTY))
+    Some(Pages::edition(&pages.0.as_ref()?.book, &mut book, &[holder], Hash::EMPTY))
 }

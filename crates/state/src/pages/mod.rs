@@ -8,6 +8,7 @@
 //! snapshot takes no bookkeeping.
 
 mod book;
+mod editions;
 mod file;
 mod read;
 mod warm;
@@ -91,15 +92,15 @@ impl Pages {
     }
 
     fn of_book(book: Book) -> Self {
-        let count = book.pages().len() as u32;
+        let count = book.pages().count() as u32;
         Self((count > 0).then(|| {
-            let hash = pages_hash(book.pages().iter().map(|page| page.hash));
+            let hash = pages_hash(book.pages().map(|page| page.hash));
             Arc::new(Edition { hash, book: Arc::new(Mutex::new(book)), id: 0, count })
         }))
     }
 
     /// A further edition of `shared`, whose lock gave `book`. It must not be dropped under that lock.
-    fn edition(shared: &Arc<Mutex<Book>>, book: &mut Book, indexes: Vec<u32>, hash: Hash) -> Self {
+    fn edition(shared: &Arc<Mutex<Book>>, book: &mut Book, indexes: &[u32], hash: Hash) -> Self {
         let count = indexes.len() as u32;
         Self((count > 0).then(|| {
             Arc::new(Edition { hash, book: shared.clone(), id: book.add_edition(indexes), count })
@@ -166,8 +167,8 @@ impl Pages {
             let same = index.filter(|&index| book.page(index).hash == hash);
             same.unwrap_or_else(|| book.add_page(Page { hash, location: None }))
         });
-        let indexes = indexes.collect();
-        Self::edition(&old.book, &mut book, indexes, hash)
+        let indexes = Vec::from_iter(indexes);
+        Self::edition(&old.book, &mut book, &indexes, hash)
     }
 
     /// Shows the pages, with their numbers, that it does not share with `old`, and the patch that

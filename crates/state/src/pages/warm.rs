@@ -46,8 +46,8 @@ impl NewPages {
     pub(crate) fn homeless(&self) -> impl Iterator<Item = Pages> {
         self.books.iter().filter_map(Weak::upgrade).map(|shared| {
             let mut book = shared.lock();
-            let indexes = book.homeless().collect();
-            Pages::edition(&shared, &mut book, indexes, Hash::EMPTY)
+            let indexes = Vec::from_iter(book.homeless());
+            Pages::edition(&shared, &mut book, &indexes, Hash::EMPTY)
         })
     }
 }
@@ -103,6 +103,8 @@ impl Warm {
         let mut hashes = hash_each(written().map(|(_, page)| &page.1)).into_iter();
 
         let mut writer = Writer::default();
+        writer.patched.reserve(hashes.len());
+        writer.joined_hashes.reserve(32 * writes.iter().map(|it| it.0.len() + 1).sum::<usize>());
         let firsts =
             Vec::from_iter(writes.iter().skip(1).map(|it| (it.0, it.1.first().map(|it| it.0))));
         let mut ahead = firsts.into_iter().map(|(old, number)| {
@@ -160,6 +162,7 @@ impl Pages {
 #[derive(Default)]
 struct Writer {
     differ: Differ,
+    indexes: Vec<u32>,
     /// The pages' hashes of each list that has none of its own yet, end to end.
     joined_hashes: Vec<u8>,
     patched: Vec<(WeakBook, Hash)>,
@@ -206,7 +209,8 @@ impl Writer {
         pages: impl Iterator<Item = (u32, Hash, Vec<u8>)>,
     ) -> Pages {
         let mut book = old.book.lock();
-        let mut indexes = book.indexes(old.id);
+        let indexes = &mut self.indexes;
+        book.copy_indexes(old.id, indexes);
         for (number, hash, bytes) in pages {
             assert!(number as usize <= indexes.len(), "the ledger leaves no gap between pages");
             let before = indexes.get(number as usize).copied();
@@ -232,7 +236,7 @@ impl Writer {
                 None => indexes.push(index),
             }
         }
-        for &index in &indexes {
+        for &index in &*indexes {
             self.joined_hashes.extend_from_slice(&book.page(index).hash.0);
         }
         Pages::edition(&old.book, &mut book, indexes, Hash::EMPTY)
