@@ -20,7 +20,13 @@ pub trait Disk: Send + Sync + 'static {
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Reads parts of a file, each given by its offset and length, side by side if the disk can.
     /// `take` gets each part's place in the list and its bytes, unless it could not be read.
-    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
+    /// Returns true if all are known to have been at hand, so that none waited for a device.
+    fn read_each(
+        &self,
+        name: &str,
+        parts: &[(u64, usize)],
+        take: &mut dyn FnMut(usize, &[u8]),
+    ) -> bool {
         let mut buffer = Vec::new();
         for (place, &(offset, length)) in parts.iter().enumerate() {
             buffer.resize(length, 0);
@@ -28,6 +34,7 @@ pub trait Disk: Send + Sync + 'static {
                 take(place, &buffer);
             }
         }
+        false
     }
     /// Creates and extends the file as needed. Until `sync`, any part of a write may be lost.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -94,10 +101,13 @@ impl Disk for Folder {
     }
 
     #[cfg(target_os = "linux")]
-    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
-        if let Ok(file) = self.file(name, false) {
-            scattered::read_each(&file, parts, take);
-        }
+    fn read_each(
+        &self,
+        name: &str,
+        parts: &[(u64, usize)],
+        take: &mut dyn FnMut(usize, &[u8]),
+    ) -> bool {
+        self.file(name, false).is_ok_and(|file| scattered::read_each(&file, parts, take))
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -4,7 +4,7 @@ use crate::{
     Damaged, PageName, Threads,
     entities::Entities,
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entity},
-    pages::{Pages, Warm},
+    pages::{Pages, Warm, Warmed},
     scenes::{self, Faded, SceneDeltas, Scenes},
     sights::Sights,
 };
@@ -100,9 +100,9 @@ impl World {
     }
 
     /// Brings these pages into memory, many at a time. They need not exist.
-    pub(crate) fn read_ahead(&self, warm: &Warm, wanted: &[(EntityId, u32)]) {
+    pub(crate) fn read_ahead<'a>(&self, warm: &'a Warm, wanted: &[(EntityId, u32)]) -> Warmed<'a> {
         let (ids, numbers): (Vec<_>, Vec<_>) = wanted.iter().copied().unzip();
-        warm.prefetch(&Vec::from_iter(self.entities.pages_of(&ids).iter().zip(numbers)));
+        warm.prefetch(&Vec::from_iter(self.entities.pages_of(&ids).iter().zip(numbers)))
     }
 
     /// The entity's pages, if the named one is among them.

@@ -32,8 +32,13 @@ impl Disk for FaultyDisk {
         self.inner.read(name, offset, buffer)
     }
 
-    fn read_each(&self, name: &str, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
-        self.inner.read_each(name, parts, take);
+    fn read_each(
+        &self,
+        name: &str,
+        parts: &[(u64, usize)],
+        take: &mut dyn FnMut(usize, &[u8]),
+    ) -> bool {
+        self.inner.read_each(name, parts, take)
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -13,7 +13,11 @@ use std::{fs::File, io::IoSliceMut, ops::Range, os::unix::fs::FileExt};
 /// Parts that are no further apart are read as one, as most of a scrub's or a download's are.
 const GAP_MAX: u64 = 4 << 10;
 
-pub(super) fn read_each(file: &File, parts: &[(u64, usize)], take: &mut dyn FnMut(usize, &[u8])) {
+pub(super) fn read_each(
+    file: &File,
+    parts: &[(u64, usize)],
+    take: &mut dyn FnMut(usize, &[u8]),
+) -> bool {
     // Or the kernel would fill the cache with the neighbours of each part.
     let _ = fadvise(file, 0, None, Advice::Random);
     let end = |(offset, length): (u64, usize)| offset + length as u64;
@@ -43,12 +47,14 @@ pub(super) fn read_each(file: &File, parts: &[(u64, usize)], take: &mut dyn FnMu
             cold.push(run);
         }
     }
+    let were_at_hand = cold.is_empty();
     for run in cold {
         // A bad sector costs only the parts that lie in it.
         if !read(run.clone(), true) && run.len() > 1 {
             run.for_each(|place| _ = read(place..place + 1, true));
         }
     }
+    were_at_hand
 }
 
 #[cfg(test)]

@@ -151,6 +151,10 @@ impl Book {
         }
     }
 
+    pub fn has_bytes_with(&self, hash: &Hash) -> bool {
+        self.held.iter().any(|held| held.bytes.is_some() && self.page(held.index).hash == *hash)
+    }
+
     pub fn cool_all_with(&mut self, hash: &Hash) {
         for at in (0..self.held.len()).rev() {
             let Held { index, bytes, .. } = &self.held[at];

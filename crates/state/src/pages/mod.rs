@@ -16,7 +16,7 @@ mod warm;
 pub(crate) use file::{Location, PAGE_FILE, PageFile, is_bad_sector};
 pub(crate) use read::read_each;
 pub use warm::NewPages;
-pub(crate) use warm::{PageWrites, Warm};
+pub(crate) use warm::{PageWrites, Warm, Warmed};
 
 use book::{Book, Page};
 use borsh::{BorshDeserializeBounded, BorshSerialize};

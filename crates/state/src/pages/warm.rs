@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use std::{
     collections::VecDeque,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 type WeakBook = Weak<Mutex<Book>>;
@@ -67,31 +70,68 @@ impl FromIterator<Self> for NewPages {
 pub(crate) struct Warm {
     queue: Mutex<VecDeque<(WeakBook, Hash)>>,
     count_max: usize,
+    /// The pages that were read since one last had to wait for the disk.
+    at_hand_count: AtomicUsize,
+}
+
+/// The last pages that were read. They join the queue when this is dropped, unless a new version has
+/// replaced them by then, as it does for most.
+pub(crate) struct Warmed<'a> {
+    warm: &'a Warm,
+    pages: Vec<(Arc<Mutex<Book>>, Hash)>,
+}
+
+impl Drop for Warmed<'_> {
+    fn drop(&mut self) {
+        let held = self.pages.iter().filter(|(book, hash)| book.lock().has_bytes_with(hash));
+        let held = Vec::from_iter(held.map(|(book, hash)| (Arc::downgrade(book), *hash)));
+        if !held.is_empty() {
+            self.warm.enqueue(held);
+        }
+    }
 }
 
 impl Warm {
     pub fn new(founding: &Founding) -> Self {
-        Self { queue: Mutex::default(), count_max: Budget::of(founding).warm_pages }
+        Self::for_count(Budget::of(founding).warm_pages)
+    }
+
+    fn for_count(count_max: usize) -> Self {
+        Self { queue: Mutex::default(), count_max, at_hand_count: AtomicUsize::new(0) }
+    }
+
+    /// Whether to read pages before their tick. That hides the disk's delay, but visits each page
+    /// twice, and so only costs time while the operating system has all that ticks read in its cache.
+    pub fn gains_by_reading_ahead(&self) -> bool {
+        self.at_hand_count.load(Relaxed) < self.count_max
     }
 
     /// Reads those of the pages that are not in memory. Damage is left for whoever needs the page.
-    pub fn prefetch(&self, wanted: &[(&Pages, u32)]) {
+    pub fn prefetch(&self, wanted: &[(&Pages, u32)]) -> Warmed<'_> {
         Pages::prefetch_each(wanted.iter().map(|it| it.0));
-        let cold = wanted.iter().filter_map(|&(pages, number)| {
-            let (book, index) = pages.open(number).filter(|it| it.0.bytes(it.1).is_none())?;
-            Some(((pages.0.as_deref()?, number), Cold::of(&book, index)?))
-        });
-        let (pages, cold): (Vec<_>, Vec<_>) = cold.unzip();
-        for (pages, cold) in pages.chunks(PAGES_AT_ONCE).zip(cold.chunks(PAGES_AT_ONCE)) {
-            let mut warmed = Vec::with_capacity(pages.len());
-            for ((page, cold), bytes) in pages.iter().zip(cold).zip(Cold::read_each(cold)) {
-                let (&(edition, number), Some(bytes)) = (page, bytes) else { continue };
+        let (mut wanted, mut warmed) = (wanted.iter(), Warmed { warm: self, pages: Vec::new() });
+        loop {
+            let mut cold = Cold::default();
+            let pages = wanted.by_ref().filter_map(|&(pages, number)| {
+                let (book, index) = pages.open(number).filter(|it| it.0.bytes(it.1).is_none())?;
+                cold.add(&book, index).and(Some((pages.0.as_deref()?, number)))
+            });
+            let pages = Vec::from_iter(pages.take(PAGES_AT_ONCE));
+            if pages.is_empty() {
+                return warmed;
+            }
+            let (read, were_at_hand) = cold.read();
+            self.at_hand_count.update(Relaxed, Relaxed, |count| {
+                if were_at_hand { self.count_max.min(count + pages.len()) } else { 0 }
+            });
+            warmed = Warmed { warm: self, pages: Vec::with_capacity(pages.len()) };
+            for ((edition, number), bytes) in pages.into_iter().zip(read) {
+                let Some(bytes) = bytes else { continue };
                 let mut book = edition.book.lock();
                 let index = book.index(edition.id, number);
                 book.hold_bytes(index, bytes.into());
-                warmed.push((Arc::downgrade(&edition.book), cold.hash));
+                warmed.pages.push((edition.book.clone(), book.page(index).hash));
             }
-            self.enqueue(warmed);
         }
     }
 
@@ -99,7 +139,7 @@ impl Warm {
     pub fn write_each(&self, writes: Vec<Writes>) -> (Vec<Pages>, NewPages) {
         let written = || writes.iter().flat_map(|(old, new)| new.iter().map(move |it| (*old, it)));
         // A patch is found by comparing with the old bytes.
-        self.prefetch(&Vec::from_iter(written().map(|(old, page)| (old, page.0))));
+        let _warmed = self.prefetch(&Vec::from_iter(written().map(|(old, page)| (old, page.0))));
         let mut hashes = hash_each(written().map(|(_, page)| &page.1)).into_iter();
 
         let mut writer = Writer::default();
@@ -254,7 +294,7 @@ mod tests {
         let file = PageFile::new(Arc::new(Folder::open(home.path()).unwrap()), usize::MAX);
         let lists = Vec::from_iter((0..100).map(|at| Pages::in_memory(vec![vec![at; 4_000]])));
         file.settle(&lists).unwrap();
-        let warm = Warm { queue: Mutex::default(), count_max: 10 };
+        let warm = Warm::for_count(10);
         let is_warm = |pages: &&Pages| pages.open(0).is_some_and(|it| it.0.bytes(it.1).is_some());
 
         warm.prefetch(&Vec::from_iter(lists.iter().map(|pages| (pages, 0))));

@@ -6,6 +6,7 @@ use crate::{
     cache::{BATCH, prefetch},
     draft::{Draft, Earlier, Written},
     entities::Span,
+    pages::Warmed,
 };
 use hollowmere_game::Applied;
 use hollowmere_protocol::EntityId;
@@ -57,6 +58,7 @@ pub(super) struct Runner<'a> {
     plan: &'a Plan,
     pub draft: Draft<'a>,
     pub run: Run,
+    _warmed: Warmed<'a>,
 }
 
 impl<'a> Runner<'a> {
@@ -72,9 +74,10 @@ impl<'a> Runner<'a> {
         earlier: Arc<Earlier<'a>>,
     ) -> Self {
         let hints = turns.iter().flat_map(|&turn| &plan.hints[plan.turns[turn as usize].actions()]);
-        tick.parent.read_ahead(tick.warm, &Vec::from_iter(hints.filter_map(|hint| hint.page)));
+        let wanted = Vec::from_iter(hints.filter_map(|hint| hint.page));
+        let _warmed = tick.parent.read_ahead(tick.warm, &wanted);
         let (draft, run) = (Draft::after(tick.parent, earlier), Run::for_turns(turns.len()));
-        Self { tick, plan, draft, run }
+        Self { tick, plan, draft, run, _warmed }
     }
 
     /// Copies the records that these turns should need. Returns where each turn's begin.

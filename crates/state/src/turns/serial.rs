@@ -96,8 +96,10 @@ impl<'a> Serial<'a> {
         let turns = serial.conflicting_turns();
         let repeated = serial.take_turns(turns, threads)?;
         let runs = runs.iter().copied().chain([&repeated]);
-        let (settled, touched) = settle((tick, plan), (runs, &serial.voided), threads);
+        let (settled, mut touched) = settle((tick, plan), (runs, &serial.voided), threads);
         if !has_private_turns {
+            // In this order, each search finds the last one's steps in the cache.
+            touched.sort_unstable();
             touched.into_iter().try_for_each(|id| serial.owner(id).map(drop))?;
         }
         let settled = settled.map_err(Stop::Damaged)?;
