@@ -41,17 +41,17 @@ impl Author {
         words[self.0.below(words.len() as u32) as usize]
     }
 
-    /// Often beside a multiple of 256, where the engine's marks could be wrong by one.
+    /// Often beside a multiple of 512, where the engine's marks could be wrong by one.
     fn distance(&mut self) -> u32 {
         let near = [1, 3, 10, 300][self.0.below(4) as usize];
-        let cards = 256 * self.0.below(near);
-        cards + [0, 1, 248, 255, self.0.below(256)][self.0.below(5) as usize]
+        let cards = 512 * self.0.below(near);
+        cards + [0, 1, 504, 511, self.0.below(512)][self.0.below(5) as usize]
     }
 
     fn address(&mut self) -> String {
         let local = format!("(local.get {})", self.pick("$a $b $c $d"));
         match self.0.below(4) {
-            0 => format!("(i32.or {local} (i32.const 255))"),
+            0 => format!("(i32.or {local} (i32.const 511))"),
             1 => format!("(i32.add {local} (i32.const {}))", self.distance()),
             2 => "(call $dice)".into(),
             _ => local,
@@ -117,7 +117,7 @@ impl Author {
     fn write(&mut self) -> String {
         let address = self.address();
         let length = match self.0.below(3) {
-            0 => format!("(i32.const {})", self.pick("0 1 255 256 257 264 265 266 512 513")),
+            0 => format!("(i32.const {})", self.pick("0 1 511 512 513 520 521 522 1024 1025")),
             1 => format!("(i32.const {})", self.distance()),
             _ => "(i32.and (call $dice) (i32.const 1023))".into(),
         };
@@ -282,6 +282,80 @@ fn after_any_call_the_next_finds_the_memory_and_the_globals_of_a_new_instance() 
         }
         assert_eq!(format!("{:?}", apply(&module, 0)), first, "module {seed}");
     }
+}
+
+/// Stores to few addresses, among all that could make an earlier mark for one of them void.
+fn stores(random: &mut Random, nesting: u32) -> String {
+    let statement = |random: &mut Random| {
+        let [local, other] = [(); 2].map(|()| ["$a", "$b"][random.below(2) as usize]);
+        let store = format!("i32.store offset={}", [0, 8, 2000][random.below(3) as usize]);
+        let (get, tee) =
+            (format!("(local.get {local})"), format!("(local.tee {other} (call $dice))"));
+        let often = "(i32.and (call $dice) (i32.const 64))";
+        let kind = random.below(if nesting < 3 { 12 } else { 7 });
+        let [one, two] =
+            [(); 2].map(|()| if kind < 7 { String::new() } else { stores(random, nesting + 1) });
+        match kind {
+            0 => format!("(local.set {local} (call $dice))"),
+            1 => format!(
+                "({store} {get} (local.tee {other} (i32.xor (local.get {other}) (i32.const 4096))))"
+            ),
+            2 => format!("({store} {tee} (i32.const 7))"),
+            3 => format!(
+                "({store} (select {get} (i32.const 9000) (i32.and (global.get $x) (i32.const 64))) (local.get {other}))"
+            ),
+            4..7 => format!("({store} {get} (i32.const 7))"),
+            7 => format!("(if {often} (then {one}))"),
+            8 => format!("(if {often} (then {one}) (else {two}))"),
+            9 => format!("(loop {one} (br_if 0 {often}))"),
+            10 => format!("(block (block (br_if 1 {often}) {one} (br_if 0 {often})) {two})"),
+            _ => format!(
+                "(block (block (br_table 0 1 {often})) {one} (if {often} (then (br 1))) {two})"
+            ),
+        }
+    };
+    (0..3).map(|_| statement(random)).collect()
+}
+
+#[test]
+fn a_store_whose_mark_is_left_out_is_undone_on_every_way_to_it() {
+    let functions = String::from_iter((0..3).map(|at| format!("(func $f{at})")));
+    for seed in 0..100 {
+        let random = &mut Random(seed);
+        let start = "(local.set $a (call $dice)) (local.set $b (call $dice))";
+        let body = String::from_iter((0..4).map(|_| start.to_owned() + &stores(random, 0)));
+        let module = Module::load(&handmade(&format!("{ITEMS} {functions}"), &body)).unwrap();
+        let new = memory(&module);
+        for number in 0..12 {
+            apply(&module, number);
+            assert!(memory(&module) == new, "module {seed}, after call {number}");
+        }
+    }
+}
+
+#[test]
+fn a_call_that_cannot_pay_for_a_run_is_out_of_fuel_whatever_would_follow() {
+    let import = r#"(import "hollowmere1" "signer" (func $signer (param i32) (result i32)))
+        (func $short (block (br_if 0 (i32.load (i32.const 64)))) (drop (i32.const 1)))"#;
+    let runs = "(block (br_if 0 (i32.load (i32.const 64))) (call $short))".repeat(2);
+    let modules = [
+        "(drop (i32.load (i32.const -8)))",
+        "(drop (i32.div_u (i32.const 1) (local.get $a)))",
+        "(unreachable)",
+        "(call $short) (drop (call $signer (i32.const -8)))",
+        "",
+    ];
+    let modules = modules.map(|end| {
+        let (taped, rules) = Taped::new(handmade(import, &format!("{runs} {end}")));
+        let world = &WorldParams::derive(1, 10, 100, 0);
+        for mut fuel in 0..400 {
+            let entry = &mut Entry::Apply(Call { citizen: 0, sequence: 0, verb: &[0] });
+            rules.call(&Context::new(world), entry, &mut Noisy::default(), &mut fuel);
+        }
+        assert!(taped.endings().iter().all(|&count| count < 400), "the fuel must be on both sides");
+        taped
+    });
+    assert_v8_agrees(&modules);
 }
 
 #[test]

@@ -286,7 +286,102 @@ impl Writer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Folder, pages::PageFile};
+    use crate::{Disk, Folder, pages::PageFile};
+    use hollowmere_protocol::{page_hash, pages_hash};
+    use hollowmere_testing::Random;
+    use std::{io, sync::atomic::AtomicBool};
+
+    /// Holds one file, and says what it is told about having had it at hand.
+    #[derive(Default)]
+    struct Told(Mutex<Vec<u8>>, AtomicBool);
+
+    impl Disk for Told {
+        fn list(&self) -> io::Result<Vec<(String, u64)>> {
+            unreachable!("no store is opened")
+        }
+
+        fn read(&self, _: &str, _: u64, _: &mut [u8]) -> io::Result<()> {
+            unreachable!("pages are read together")
+        }
+
+        fn read_each(
+            &self,
+            _: &str,
+            parts: &[(u64, usize)],
+            take: &mut dyn FnMut(usize, &[u8]),
+        ) -> bool {
+            for (place, &(offset, length)) in parts.iter().enumerate() {
+                take(place, &self.0.lock()[offset as usize..][..length]);
+            }
+            self.1.load(Relaxed)
+        }
+
+        fn write(&self, _: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            let (mut file, end) = (self.0.lock(), offset as usize + bytes.len());
+            let length = file.len().max(end);
+            file.resize(length, 0);
+            file[offset as usize..end].copy_from_slice(bytes);
+            Ok(())
+        }
+
+        fn sync(&self, _: &str) -> io::Result<()> {
+            unreachable!("no checkpoint is made")
+        }
+
+        fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+            unreachable!("no checkpoint is made")
+        }
+
+        fn remove(&self, _: &str) -> io::Result<()> {
+            unreachable!("no checkpoint is made")
+        }
+    }
+
+    #[test]
+    fn pages_are_read_ahead_until_many_were_at_hand_and_again_after_one_was_not() {
+        let (disk, warm) = (Arc::new(Told::default()), Warm::for_count(10));
+        let lists = Vec::from_iter((0..30).map(|at| Pages::in_memory(vec![vec![at; 100]])));
+        PageFile::new(disk.clone(), usize::MAX).settle(&lists).unwrap();
+        for (at, pages) in lists.iter().enumerate() {
+            disk.1.store(at != 15, Relaxed);
+            warm.prefetch(&[(pages, 0)]);
+            assert_eq!(warm.gains_by_reading_ahead(), matches!(at, 0..9 | 15..25), "after {at}");
+        }
+    }
+
+    #[test]
+    fn editions_that_are_forked_moved_and_dropped_in_any_order_keep_their_pages() {
+        let (file, warm) =
+            (PageFile::new(Arc::new(Told::default()), usize::MAX), Warm::for_count(3));
+        // A small file has no room for patches.
+        let ballast = [Pages::in_memory(vec![vec![0; 4_096]; 200])];
+        file.settle(&ballast).unwrap();
+        for seed in 0..100 {
+            let random = &mut Random(seed);
+            let first = Vec::from_iter((0..=random.below(20)).map(|at| vec![at as u8; 200]));
+            let mut alive = vec![(Pages::in_memory(first.clone()), first)];
+            for _ in 0..60 {
+                let at = random.below(alive.len() as u32) as usize;
+                let (old, mut plain) = alive[at].clone();
+                match random.below(7) {
+                    0 => _ = file.settle(&[old]).unwrap(),
+                    1..4 if alive.len() > 1 => drop(alive.remove(at)),
+                    _ => {
+                        let number = random.below(plain.len() as u32 + 1);
+                        plain.resize(plain.len().max(number as usize + 1), vec![9; 200]);
+                        plain[number as usize][random.below(200) as usize] ^= 0x55;
+                        let write = [(number, plain[number as usize].clone())].into();
+                        alive.push((warm.write_each(vec![(&old, write)]).0.remove(0), plain));
+                    }
+                }
+                for (pages, plain) in &alive {
+                    assert_eq!(pages.hash(), pages_hash(plain.iter().map(|it| page_hash(it))));
+                    let read = (0..).map_while(|number| pages.read(0, number).unwrap());
+                    assert!(read.eq(plain.iter().cloned()), "seed {seed}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn only_the_newest_pages_that_were_read_or_patched_stay_in_memory() {
