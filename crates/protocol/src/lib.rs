@@ -6,6 +6,8 @@
 pub mod account;
 mod action;
 pub mod api;
+#[doc(hidden)]
+pub mod cache;
 mod capacity;
 mod certificate;
 mod committee;

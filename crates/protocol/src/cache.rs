@@ -5,11 +5,11 @@
 //! follows finds them in the cache.
 
 /// Items to work on at a time: enough to overlap the waits, few enough to stay in the cache.
-pub(crate) const BATCH: usize = 32;
+pub const BATCH: usize = 32;
 
 /// Starts to bring all of `value` into the cache, and does not wait for it.
 #[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE_BYTES: usize = 64;
     let start = std::ptr::from_ref(value).cast::<u8>();
     let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
@@ -21,13 +21,13 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
 
 /// Of the counts that a clone or a drop will change.
 #[inline]
-pub(crate) fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
+pub fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
     prefetch_counts_before(std::sync::Arc::as_ptr(shared).cast());
 }
 
 /// The same, given the address of the value in an `Arc`.
 #[inline]
-pub(crate) fn prefetch_counts_before(value: *const u8) {
+pub fn prefetch_counts_before(value: *const u8) {
     prefetch_line(value.wrapping_sub(size_of::<[usize; 2]>()));
 }
 
