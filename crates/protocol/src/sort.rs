@@ -5,6 +5,7 @@
 
 use crate::{
     Action, ActionBody, Shares, Spread, Tick,
+    cache::prefetch,
     keys::{PublicKey, Signature},
 };
 use bytes::Bytes;
@@ -13,6 +14,8 @@ use bytes::Bytes;
 const SHARE_ACTIONS: usize = 2048;
 /// So many actions share a buffer of verbs, and are still in the cache when they get their slices of it.
 const COPIED_AT_ONCE: usize = 512;
+/// How many actions ahead a verb is asked for. Its action is asked for twice as early.
+const AHEAD: usize = 12;
 
 /// An action after its [`owner`] and its sequence number, in which copies of one body agree.
 type Keyed<'a> = (u64, u64, &'a Action);
@@ -49,23 +52,31 @@ fn sorted_shares<'a>(threads: &impl Spread, lists: &[&'a [Action]]) -> Vec<Vec<K
 }
 
 fn copy(share: &[Keyed], place: &mut [Action]) {
+    let actions = |from: usize| share.iter().skip(from).map(|it| it.2);
+    let mut actions_ahead = actions(2 * AHEAD).map(prefetch);
+    let mut verbs_ahead = actions(AHEAD).map(|action| prefetch(&action.verb[..]));
+    let mut verbs = Vec::new();
     for (few, copies) in share.chunks(COPIED_AT_ONCE).zip(place.chunks_mut(COPIED_AT_ONCE)) {
-        let mut length = 0;
+        verbs.clear();
         for ((.., Action { body, signature }), copy) in few.iter().zip(&mut *copies) {
+            actions_ahead.next();
+            verbs_ahead.next();
             *copy =
                 Action { body: ActionBody { verb: Bytes::new(), ..*body }, signature: *signature };
-            length += body.verb.len();
+            verbs.extend_from_slice(&body.verb);
         }
-        let mut verbs = Vec::with_capacity(length);
-        few.iter().for_each(|(.., action)| verbs.extend_from_slice(&action.verb));
-        // Sharing a buffer is an atomic step, which in the loops above would make the misses take turns.
-        let mut verbs = Bytes::from(verbs);
+        // Sharing a buffer is an atomic step, which in the loop above would make the misses take turns.
+        let mut verbs = Bytes::copy_from_slice(&verbs);
         for ((.., action), copy) in few.iter().zip(copies) {
             copy.body.verb = verbs.split_to(action.verb.len());
         }
     }
     // A citizen's actions go by key before they go by number.
-    place.chunk_by_mut(|a, b| owner(a) == owner(b)).for_each(<[_]>::sort_unstable);
+    for own in place.chunk_by_mut(|a, b| owner(a) == owner(b)) {
+        if own[1..].iter().any(|action| action.key != own[0].key) {
+            own.sort_unstable();
+        }
+    }
 }
 
 fn blank() -> Action {
