@@ -22,10 +22,14 @@ pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
     parents
 }
 
-fn write_parents(families: &[[Hash; 4]], parents: &mut [Hash]) {
+/// The same into a slice of as many.
+pub fn write_parents(families: &[[Hash; 4]], parents: &mut [Hash]) {
     Domain::NODE.hash_nodes(families, parents);
     for (parent, family) in parents.iter_mut().zip(families) {
-        if family.iter().all(|child| *child == Hash::EMPTY) {
+        // Which children are empty cannot be predicted, so the first test has no branch for each.
+        let starts =
+            family.iter().fold(0, |all, it| all | u64::from_le_bytes(it.0.as_chunks().0[0]));
+        if starts == 0 && *family == [Hash::EMPTY; 4] {
             *parent = Hash::EMPTY;
         }
     }

@@ -4,6 +4,7 @@
 
 use crate::{
     Action, ActionId, Domain, ENTITY_DEPTH, EntityId, Hash, Header, Spread,
+    cache::prefetch,
     keys::PublicKey,
     merkle::{BadProof, Claim, Path, Proof, Tree},
 };
@@ -113,10 +114,14 @@ impl Receipts {
         Self::of_parts(threads.map(part_ranges(inputs, |it| it.citizen), |range| {
             let mut applied = Vec::with_capacity(range.len());
             applied.extend(range.filter_map(|at| Some((&inputs[at], outcome(at)?))));
+            // The outcomes lie all over memory, and come while the actions are hashed.
+            let ids = Action::ids(applied.iter().map(|&(action, outcome)| {
+                prefetch(outcome);
+                action
+            }));
             let mut outcomes = Vec::with_capacity(applied.iter().map(|it| it.1.len()).sum());
             applied.iter().for_each(|(_, outcome)| outcomes.extend_from_slice(outcome));
             let mut outcomes = Bytes::from(outcomes);
-            let ids = Action::ids(applied.iter().map(|&(action, _)| action));
             Part::new(applied.iter().zip(ids).map(|((action, outcome), id)| {
                 let (key, sequence) = (action.key, action.sequence);
                 let outcome = outcomes.split_to(outcome.len());

@@ -74,7 +74,7 @@ pub fn kernels() -> impl Iterator<Item = Kernel> {
 pub fn hash_nodes(key: &[u8; 32], families: &[[Hash; 4]], hashes: &mut [Hash]) {
     assert_eq!(families.len(), hashes.len());
     // Its assembly reads up to 48 bytes past any input but the last, so they must lie end to end.
-    let inputs: SmallVec<[&[u8; 128]; 8]> = families.iter().map(|it| transmute_ref!(it)).collect();
+    let inputs: SmallVec<[&[u8; 128]; 16]> = families.iter().map(|it| transmute_ref!(it)).collect();
     let (key, same, out) =
         (words_from_le_bytes_32(key), IncrementCounter::No, hashes.as_mut_bytes());
     Platform::detect().hash_many(&inputs, &key, 0, same, KEYED, START, END | ROOT, out);
