@@ -210,17 +210,9 @@ fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, S
     let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
     let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
     areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
-    olds.iter().flat_map(|old| old.allocations()).for_each(prefetch_counts_before);
     let changes = areas.iter().map(|changes| changes.iter().map(|it| (it.key, it.sight)));
     let deltas = SceneDelta::new_each(changes);
-    let mut ahead = olds.iter().zip(areas).map(|(old, changes)| {
-        // Most scenes have one leaf of citizens, which sort first, and one of fixtures.
-        for own in changes.chunk_by(|a, b| a.key.is_fixture() == b.key.is_fixture()) {
-            prefetch(old.leaf_for(own[0].key));
-        }
-    });
-    ahead.next();
-    let news = Scene::apply_each(olds.iter().copied().zip(&deltas).inspect(|_| _ = ahead.next()));
+    let news = Scene::apply_each(olds.into_iter().zip(&deltas));
     hashed(&leaves, news.expect("the keys are distinct and sorted")).zip(deltas).collect()
 }
 

@@ -199,9 +199,9 @@ impl CrowdFilter {
             }
             let mut summary = scene.citizens.summary();
             let wider_size = if is_leaf {
-                let seen = Vec::from_iter(scene.citizens.leaves()).concat();
+                let seen = Trie::of(&Vec::from_iter(scene.citizens.leaves()).concat(), reached);
                 let mut builder = Builder::default();
-                builder.apply(&Trie::of(&seen, reached), reached, &rest)?;
+                builder.apply(&seen, reached, &rest)?;
                 let leaf = builder.finish().pop().expect("one trie was planned");
                 summary = leaf.summary();
                 CrowdSize::of(leaf.leaves().flat_map(entries).filter(|it| wider.passes(it.key)))

@@ -16,10 +16,14 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 pub use crowd::{CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, Unseen};
+use smallvec::SmallVec;
 use trie::{Builder, ID_BITS, Trie};
 
 /// Room for 256 x 256 areas.
 pub const SCENE_DEPTH: u8 = 8;
+
+/// How many tries ahead of a change their memory is asked for.
+const TRIES_AHEAD: usize = 8;
 
 /// Names one visible part of one entity. Parts from 128 up are those of fixtures, which a crowd
 /// never hides. The others are those of citizens, and a citizen who is visible has a part 0.
@@ -117,8 +121,7 @@ impl Scene {
         entries(self.leaf_for(key)).find(|entry| entry.key == key).map(Entry::sight)
     }
 
-    /// The entries that a change to `key` will read, for callers that fetch them into the cache first.
-    pub fn leaf_for(&self, key: SightKey) -> &[u8] {
+    fn leaf_for(&self, key: SightKey) -> &[u8] {
         let (trie, depth) = if key.is_fixture() {
             (&self.fixtures, 0)
         } else {
@@ -127,7 +130,7 @@ impl Scene {
         trie.descend(key, (depth, ID_BITS), |_| ()).0.leaf()
     }
 
-    /// The addresses of the shared values that a clone or a drop will count, for the same callers.
+    /// The addresses of the shared values that a clone or a drop will count, for callers that fetch them into the cache first.
     pub fn allocations(&self) -> impl Iterator<Item = *const u8> {
         [&self.citizens, &self.fixtures].into_iter().filter_map(Trie::allocation)
     }
@@ -158,23 +161,34 @@ impl Scene {
     pub fn apply_each<'a>(
         changed: impl IntoIterator<Item = (&'a Self, &'a SceneDelta)>,
     ) -> Result<Vec<Self>, SceneError> {
-        let (mut builder, mut filters) = (Builder::default(), Vec::with_capacity(9));
-        let mut changes = Vec::with_capacity(32);
+        let (mut changes, mut scenes) = (Vec::new(), SmallVec::<[_; 9]>::new());
         for (scene, delta) in changed {
+            scene.citizens.prefetch_children();
+            scene.fixtures.prefetch_children();
+            let start = changes.len();
             delta.parse_into(&mut changes)?;
-            if !changes.iter().all(|change| scene.filter.passes(change.key)) {
+            if !changes[start..].iter().all(|change| scene.filter.passes(change.key)) {
                 return Err(SceneError);
             }
-            let (citizens, fixtures) =
-                changes.split_at(changes.partition_point(|change| !change.key.is_fixture()));
-            builder.apply(&scene.citizens, scene.filter.thinning(), citizens)?;
-            builder.apply(&scene.fixtures, 0, fixtures)?;
-            filters.push(scene.filter);
+            scenes.push((scene, start..changes.len()));
+        }
+        let tries = scenes.iter().flat_map(|(scene, own)| {
+            let own = &changes[own.clone()];
+            let (citizens, fixtures) = own.split_at(own.partition_point(|it| !it.key.is_fixture()));
+            [(&scene.citizens, scene.filter.thinning(), citizens), (&scene.fixtures, 0, fixtures)]
+        });
+        let tries: SmallVec<[_; 18]> = tries.collect();
+        let mut ahead = tries.iter().map(|(trie, depth, changes)| trie.prefetch(*depth, changes));
+        ahead.by_ref().take(TRIES_AHEAD).for_each(drop);
+        let mut builder = Builder::default();
+        for &(trie, depth, changes) in &tries {
+            ahead.next();
+            builder.apply(trie, depth, changes)?;
         }
         let mut tries = builder.finish().into_iter();
         let mut next = || tries.next().expect("two tries were planned for each scene");
-        let scene = |filter| Self { citizens: next(), fixtures: next(), filter };
-        Ok(filters.into_iter().map(scene).collect())
+        let scene = |old: &Self| Self { citizens: next(), fixtures: next(), filter: old.filter };
+        Ok(scenes.iter().map(|it| it.0).map(scene).collect())
     }
 }
 
@@ -219,10 +233,9 @@ impl SceneDelta {
         self.parse_into(&mut changes).map(|()| changes)
     }
 
-    /// Replaces what `changes` held.
+    /// Appends to `changes`.
     fn parse_into<'a>(&'a self, changes: &mut Vec<Entry<'a>>) -> Result<(), SceneError> {
         let (mut bytes, mut last_key) = (&self.0[..], None);
-        changes.clear();
         changes.reserve(bytes.len() / 16);
         while !bytes.is_empty() {
             let change = take_entry(&mut bytes).ok_or(SceneError)?;

@@ -5,15 +5,25 @@
 //! Entries are sorted by the same bits, so each node holds a stretch of them.
 
 use super::{CrowdSize, Entry, SceneError, SightKey, entries, take_entry};
-use crate::{Domain, Hash};
+use crate::{
+    Domain, Hash,
+    cache::{prefetch, prefetch_counts_before},
+};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{cell::Cell, ops::Range, sync::Arc};
 
 /// Smaller leaves make one change cheaper, and a busy crowd dearer: journal/scenes.md has the figures.
 const LEAF_BYTES_MAX: usize = 4096;
 /// The tries of one player's surroundings.
 const STEPS_USUAL: usize = 18;
 pub(super) const ID_BITS: u8 = 24;
+/// A thread keeps its buffer of new leaves unless that has grown beyond this.
+const BUFFER_BYTES_MAX: usize = 512 << 10;
+
+thread_local! {
+    /// A new buffer would not be in the cache, and would be copied as it grows.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// What a parent's hash covers of each child: its hash and its size.
 pub(super) type Summary = (Hash, CrowdSize);
@@ -91,102 +101,156 @@ impl Trie {
         }
     }
 
+    /// Of all that [`Builder::apply`] will read or count.
+    pub fn prefetch(&self, depth: u8, changes: &[Entry]) {
+        match &self.node {
+            _ if changes.is_empty() => {
+                self.allocation().into_iter().for_each(prefetch_counts_before)
+            }
+            Node::Empty => {}
+            Node::Leaf(bytes) => prefetch(&**bytes),
+            Node::Split(children) => {
+                let (left, right) = sides(changes, depth);
+                children[0].prefetch(depth + 1, left);
+                children[1].prefetch(depth + 1, right);
+            }
+        }
+    }
+
+    /// Of what [`Self::prefetch`] would wait for first.
+    pub fn prefetch_children(&self) {
+        if let Node::Split(children) = &self.node {
+            prefetch(&**children);
+        }
+    }
+
     /// The trie at `depth` of these entries, which are in order.
     pub fn of(bytes: &[u8], depth: u8) -> Self {
         let mut builder = Builder::default();
-        builder.cut(bytes, depth);
+        builder.bytes.extend_from_slice(bytes);
+        builder.cut(0..bytes.len(), depth);
         builder.finish().pop().expect("one trie was planned")
     }
 }
 
-/// Changes several tries. All their new leaves are hashed together, which is quicker.
-#[derive(Default)]
-pub(super) struct Builder {
-    /// Children before their parent.
-    steps: SmallVec<[Step; STEPS_USUAL]>,
-    merged: Vec<u8>,
+/// The changes under each child of a node at `depth`.
+fn sides<'a, 'b>(changes: &'a [Entry<'b>], depth: u8) -> (&'a [Entry<'b>], &'a [Entry<'b>]) {
+    changes.split_at(changes.partition_point(|it| it.key.side(depth) == 0))
 }
 
-enum Step {
-    Kept(Trie),
-    /// Without its hash.
-    Leaf(Trie),
+/// Changes several tries. Their new leaves are written to one buffer that stays in the cache, and are
+/// hashed together there. Then all get memory of their own in one loop, whose waits for it overlap.
+pub(super) struct Builder<'a> {
+    /// Children before their parent.
+    steps: SmallVec<[Step<'a>; STEPS_USUAL]>,
+    bytes: Vec<u8>,
+}
+
+enum Step<'a> {
+    Kept(&'a Trie),
+    /// Where its bytes lie, and its count of citizens.
+    Leaf(Range<usize>, u32),
     Split,
 }
 
-impl Builder {
+static EMPTY: Trie =
+    Trie { hash: Hash::EMPTY, size: CrowdSize { count: 0, bytes: 0 }, node: Node::Empty };
+
+impl Default for Builder<'_> {
+    fn default() -> Self {
+        Self { steps: SmallVec::new(), bytes: BUFFER.take() }
+    }
+}
+
+impl Drop for Builder<'_> {
+    fn drop(&mut self) {
+        if self.bytes.capacity() <= BUFFER_BYTES_MAX {
+            self.bytes.clear();
+            BUFFER.set(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+impl<'a> Builder<'a> {
     /// `changes` are in order, and belong under this node. Returns the new length.
     pub fn apply(
         &mut self,
-        trie: &Trie,
+        trie: &'a Trie,
         depth: u8,
         changes: &[Entry],
     ) -> Result<usize, SceneError> {
         if changes.is_empty() {
-            self.steps.push(Step::Kept(trie.clone()));
+            self.steps.push(Step::Kept(trie));
             return Ok(trie.size.bytes as usize);
         }
         let Node::Split(children) = &trie.node else {
-            let mut merged = std::mem::take(&mut self.merged);
-            let citizen_count = merge(trie, changes, &mut merged)?;
-            let length = merged.len();
-            if length <= LEAF_BYTES_MAX {
-                self.leaf(&merged, citizen_count);
+            let start = self.bytes.len();
+            let citizen_count = merge(trie, changes, &mut self.bytes)?;
+            let end = self.bytes.len();
+            if end - start <= LEAF_BYTES_MAX {
+                self.leaf(start..end, citizen_count);
             } else {
-                self.cut(&merged, depth);
+                self.cut(start..end, depth);
             }
-            self.merged = merged;
-            return Ok(length);
+            return Ok(end - start);
         };
-        let (left, right) = changes.split_at(changes.partition_point(|it| it.key.side(depth) == 0));
+        let (left, right) = sides(changes, depth);
         let length = self.apply(&children[0], depth + 1, left)?
             + self.apply(&children[1], depth + 1, right)?;
         if length > LEAF_BYTES_MAX {
             self.steps.push(Step::Split);
         } else {
-            let (right, left) = (self.pop_leaf(), self.pop_leaf());
-            let citizen_count = left.size.count + right.size.count;
-            self.leaf(&[left.leaf(), right.leaf()].concat(), citizen_count);
+            self.join_leaves();
         }
         Ok(length)
     }
 
-    fn pop_leaf(&mut self) -> Trie {
-        match self.steps.pop() {
-            Some(Step::Kept(leaf) | Step::Leaf(leaf)) => leaf,
-            _ => unreachable!("what is this short is a leaf"),
+    /// Makes one leaf of the last two steps.
+    fn join_leaves(&mut self) {
+        let (start, mut citizen_count) = (self.bytes.len(), 0);
+        for step in self.steps.drain(self.steps.len() - 2..) {
+            citizen_count += match step {
+                Step::Kept(leaf) => {
+                    self.bytes.extend_from_slice(leaf.leaf());
+                    leaf.size.count
+                }
+                Step::Leaf(place, count) => {
+                    self.bytes.extend_from_within(place);
+                    count
+                }
+                Step::Split => unreachable!("what is this short is a leaf"),
+            };
         }
+        self.leaf(start..self.bytes.len(), citizen_count);
     }
 
-    fn cut(&mut self, bytes: &[u8], depth: u8) {
-        if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
-            let citizen_count = CrowdSize::of(entries(bytes)).count;
-            return self.leaf(bytes, citizen_count);
+    fn cut(&mut self, place: Range<usize>, depth: u8) {
+        let all = entries(&self.bytes[place.clone()]);
+        if place.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
+            let citizen_count = CrowdSize::of(all).count;
+            return self.leaf(place, citizen_count);
         }
-        let left = entries(bytes).take_while(|entry| entry.key.side(depth) == 0);
-        let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
-        self.cut(left, depth + 1);
-        self.cut(right, depth + 1);
+        let left = all.take_while(|entry| entry.key.side(depth) == 0);
+        let middle = place.start + left.map(|entry| entry.bytes.len()).sum::<usize>();
+        self.cut(place.start..middle, depth + 1);
+        self.cut(middle..place.end, depth + 1);
         self.steps.push(Step::Split);
     }
 
-    fn leaf(&mut self, bytes: &[u8], citizen_count: u32) {
-        if bytes.is_empty() {
-            return self.steps.push(Step::Kept(Trie::default()));
-        }
-        let size = CrowdSize { count: citizen_count, bytes: bytes.len() as u32 };
-        let leaf = Trie { hash: Hash::EMPTY, size, node: Node::Leaf(bytes.into()) };
-        self.steps.push(Step::Leaf(leaf));
+    fn leaf(&mut self, place: Range<usize>, citizen_count: u32) {
+        let step =
+            if place.is_empty() { Step::Kept(&EMPTY) } else { Step::Leaf(place, citizen_count) };
+        self.steps.push(step);
     }
 
     /// One trie for each call of [`Self::apply`], in order.
     pub fn finish(self) -> Vec<Trie> {
         let leaves = self.steps.iter().filter_map(|step| match step {
-            Step::Leaf(leaf) => Some(leaf.leaf()),
+            Step::Leaf(place, _) => Some(&self.bytes[place.clone()]),
             _ => None,
         });
-        let mut hashes =
-            Domain::SIGHTS.hash_each(&leaves.collect::<SmallVec<[_; STEPS_USUAL]>>()).into_iter();
+        let leaves: SmallVec<[_; STEPS_USUAL]> = leaves.collect();
+        let mut hashes = Domain::SIGHTS.hash_each(&leaves).into_iter();
         // For each height, its splits: their steps' places, and those of their children.
         let mut splits = Vec::<Vec<(usize, [usize; 2])>>::new();
         let mut summaries = SmallVec::<[Summary; STEPS_USUAL]>::with_capacity(self.steps.len());
@@ -194,7 +258,10 @@ impl Builder {
         for (at, step) in self.steps.iter().enumerate() {
             let (summary, height) = match step {
                 Step::Kept(trie) => (trie.summary(), 0),
-                Step::Leaf(leaf) => ((hashes.next().expect("each was hashed"), leaf.size), 0),
+                Step::Leaf(place, count) => {
+                    let size = CrowdSize { count: *count, bytes: place.len() as u32 };
+                    ((hashes.next().expect("each was hashed"), size), 0)
+                }
                 Step::Split => {
                     let children = open.pop().zip(open.pop()).expect("children come first");
                     let (right, left): ((usize, usize), (usize, usize)) = children;
@@ -216,10 +283,18 @@ impl Builder {
             }
         }
 
-        let mut tries = Vec::<Trie>::with_capacity(open.len());
-        for (step, (hash, size)) in self.steps.into_iter().zip(summaries) {
+        // A count changes only once all earlier writes have reached the cache, so the counts go first.
+        let kept = self.steps.iter().filter_map(|step| match step {
+            Step::Kept(trie) => Some(trie.node.clone()),
+            _ => None,
+        });
+        let mut kept = kept.collect::<SmallVec<[_; STEPS_USUAL]>>().into_iter();
+        let leaves: SmallVec<[_; STEPS_USUAL]> = leaves.into_iter().map(Arc::from).collect();
+        let (mut leaves, mut tries) = (leaves.into_iter(), Vec::<Trie>::with_capacity(open.len()));
+        for (step, (hash, size)) in self.steps.iter().zip(summaries) {
             let node = match step {
-                Step::Kept(trie) | Step::Leaf(trie) => trie.node,
+                Step::Kept(_) => kept.next().expect("each was counted"),
+                Step::Leaf(..) => Node::Leaf(leaves.next().expect("each was copied")),
                 Step::Split => {
                     let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
                     Node::Split(Arc::new([left, right]))
@@ -231,11 +306,9 @@ impl Builder {
     }
 }
 
-/// Writes the leaf's entries, as `changes` leave them, to `merged`. Returns their count of citizens.
+/// Appends the leaf's entries, as `changes` leave them, to `merged`. Returns their count of citizens.
 fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> Result<u32, SceneError> {
     let (mut old, mut citizen_count) = (leaf.leaf(), leaf.size.count);
-    merged.clear();
-    merged.reserve(LEAF_BYTES_MAX);
     for change in changes {
         let (run, mut kept, mut replaced) = (old, 0, &[][..]);
         while let Some(entry) = take_entry(&mut { old }).filter(|entry| entry.key <= change.key) {
