@@ -7,6 +7,7 @@
 
 use crate::{
     Budget, Certificates, Disk, NewPages, Pace, PageName, Snapshot, Threads, World, aside,
+    cache::BATCH,
     certificates::verify,
     checkpoint::{self, Claim, UNFINISHED, Writer},
     entities::Entities,
@@ -16,7 +17,7 @@ use crate::{
     pace::Pacer,
     pages::{PAGE_FILE, PageFile, Pages, is_bad_sector},
 };
-use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
+use hollowmere_protocol::{Certified, Founding, Header, Tick, page_hash};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -336,11 +337,7 @@ impl Store {
     }
 
     fn place_new_pages(&self, pacer: &mut Pacer, old: &Entities, new: &Entities) -> io::Result<()> {
-        let mut changed = Vec::new();
-        new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
-            changed.extend((!new.pages.is_shared_with(old.pages)).then(|| new.pages.clone()));
-        });
-        self.in_batches(changed.into_iter(), |batch| {
+        self.in_batches(new.pages_since(old).into_iter(), |batch| {
             self.settle(pacer, batch).map(|()| pacer.rest_if_due())
         })
     }
@@ -352,13 +349,18 @@ impl Store {
         mut write: impl FnMut(&[Pages]) -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut batch, mut page_count) = (Vec::new(), 0);
-        for pages in lists {
-            let count = self.pages.homeless(&pages).len();
-            batch.extend((count > 0).then_some(pages));
-            page_count += count;
-            if page_count >= PAGES_AT_ONCE {
-                write(&std::mem::take(&mut batch))?;
-                page_count = 0;
+        let mut lists = lists.peekable();
+        while lists.peek().is_some() {
+            let few = Vec::from_iter(lists.by_ref().take(BATCH));
+            Pages::prefetch_each(few.iter());
+            for pages in few {
+                let count = self.pages.homeless(&pages).len();
+                batch.extend((count > 0).then_some(pages));
+                page_count += count;
+                if page_count >= PAGES_AT_ONCE {
+                    write(&std::mem::take(&mut batch))?;
+                    page_count = 0;
+                }
             }
         }
         write(&batch)

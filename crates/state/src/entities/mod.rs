@@ -189,7 +189,7 @@ impl Entities {
             }
             let (old, new) = (old.lock(), new.lock());
             let (old, new) = (old.view(), new.view());
-            let places = old.places_apart(new, place(ids.start)..place(ids.end - 1) + 1);
+            let places = old.places_apart(new, place(ids.start)..place(ids.end - 1) + 1, true);
             let ids = places.iter().map(|&it| ids.start / SHARD_IDS * SHARD_IDS + u32::from(it));
             let pairs = ids.zip(old.entities(&places).into_iter().zip(new.entities(&places)));
             let unshared = pairs.filter(|(_, (old, new))| {
@@ -208,6 +208,24 @@ impl Entities {
                 }
             }
         }
+    }
+
+    /// By rising id, the lists of pages that are not the same ones in memory as `old` has.
+    pub fn pages_since(&self, old: &Self) -> Vec<Pages> {
+        let mut lists = Vec::new();
+        for ids in self.stretches(old, (ENTITY_DEPTH, 0)) {
+            let (old, new) = (old.shard_of(ids.start).lock(), self.shard_of(ids.start).lock());
+            let (old, new) = (old.view(), new.view());
+            let places = old.places_apart(new, 0..SHARD_IDS as u16, false);
+            let pairs = old.entities(&places).into_iter().zip(new.entities(&places));
+            let unshared = pairs.filter(|(old, new)| !old.pages.is_shared_with(new.pages));
+            let unshared = Vec::from_iter(unshared.map(|(_, new)| new.pages));
+            for few in unshared.chunks(BATCH) {
+                few.iter().for_each(|pages| pages.prefetch());
+                lists.extend(few.iter().copied().cloned());
+            }
+        }
+        lists
     }
 
     /// The ids under one node, shard by shard, without the shards that both values lack.

@@ -204,9 +204,18 @@ impl<'a> View<'a> {
         family
     }
 
+    /// Appends the [`Self::family`] of each parent, in a loop whose waits for memory overlap.
+    pub fn add_families(self, level: u8, parents: &[u32], families: &mut Vec<[Hash; 4]>) {
+        let (firsts, start) = (parents.iter().map(|it| node_key(level, 4 * it)), families.len());
+        families.extend(firsts.clone().map(|first| self.shard.flat.family(first)));
+        if self.first.is_some() {
+            firsts.zip(&mut families[start..]).for_each(|(first, it)| self.patch_family(first, it));
+        }
+    }
+
     /// Turns the flat copy's family, which begins with the node `first`, into this version's.
     #[inline(always)]
-    pub fn patch_family(self, first: u16, family: &mut [Hash; 4]) {
+    fn patch_family(self, first: u16, family: &mut [Hash; 4]) {
         let mut is_patched = [false; 4];
         for patch in self.patches() {
             for (key, hash) in patch.hashes.range(first..first + 4) {
@@ -217,8 +226,8 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Those of the places at which the two may differ, rising.
-    pub fn places_apart(self, other: Self, places: Range<u16>) -> Vec<u16> {
+    /// Those of the places at which the two may differ in their pages, or in records if those count, rising.
+    pub fn places_apart(self, other: Self, places: Range<u16>, records_count: bool) -> Vec<u16> {
         if !std::ptr::eq(self.shard, other.shard) {
             let end = self.flat().end().max(other.flat().end());
             return Vec::from_iter(places.start..places.end.min(end));
@@ -230,7 +239,8 @@ impl<'a> View<'a> {
         }
         let mut is_apart = [0_u64; SHARD_IDS as usize / 64];
         for Patch { records, pages, .. } in own.into_iter().chain(theirs) {
-            for place in records.places(places.clone()).chain(pages.keys(places.clone())) {
+            let of_records = records.places(if records_count { places.clone() } else { 0..0 });
+            for place in of_records.chain(pages.keys(places.clone())) {
                 is_apart[usize::from(place / 64)] |= 1 << (place % 64);
             }
         }
@@ -255,15 +265,27 @@ impl<'a> View<'a> {
         let plain = |&place| EntityRef { record: flat.record(place), pages: flat.pages(place) };
         let mut entities = Vec::from_iter(places.iter().map(plain));
         for patch in Vec::from_iter(self.patches()).into_iter().rev() {
+            let mut at = 0;
             for (place, record) in patch.records.range(first..last + 1) {
-                places.binary_search(&place).iter().for_each(|&at| entities[at].record = record);
+                if advance(places, &mut at, place) {
+                    entities[at].record = record;
+                }
             }
+            at = 0;
             for (place, pages) in patch.pages.range(first..last + 1) {
-                places.binary_search(&place).iter().for_each(|&at| entities[at].pages = pages);
+                if advance(places, &mut at, place) {
+                    entities[at].pages = pages;
+                }
             }
         }
         entities
     }
+}
+
+/// Moves `at` on to the first of the rising `places` that is not below `place`, and says if that is it.
+fn advance(places: &[u16], at: &mut usize, place: u16) -> bool {
+    *at += places[*at..].iter().take_while(|&&it| it < place).count();
+    places.get(*at) == Some(&place)
 }
 
 #[cfg(test)]
