@@ -2,11 +2,8 @@
 //! they fill the vector lanes. A shard is locked against readers only while they are copied in.
 
 use super::{
-    Entities, SHARD_IDS, SHARD_LEVEL,
-    flat::node_key,
-    patch::Sparse,
-    place, share_a_shard,
-    version::{Version, View},
+    Entities, Locks, SHARD_IDS, SHARD_LEVEL, flat::node_key, patch::Sparse, place, share_a_shard,
+    version::Version,
 };
 use crate::{
     Threads,
@@ -16,14 +13,17 @@ use crate::{
     tree::Leaf,
 };
 use hollowmere_protocol::{EntityId, Hash, Shares, entity_leaves, merkle};
-use std::sync::Arc;
+use std::{
+    mem::{replace, swap},
+    sync::Arc,
+};
 
 /// A task takes whole shards, with about so many changes.
 const SHARE_CHANGES: usize = 768;
 /// Shards are hashed together until they have so many changes: few enough to stay in the cache.
 const CHANGES_AT_ONCE: usize = 192;
-/// How many changes ahead their memory is asked for.
-const AHEAD: usize = 8;
+/// So many nodes fill the lanes. After each such few, some of the next changes' memory is asked for.
+const NODES_AT_ONCE: usize = 16;
 
 /// An entity's new content.
 #[derive(Clone, Copy)]
@@ -63,6 +63,17 @@ fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Chan
     changes.chunk_by(|a, b| share_a_shard(&a.id, &b.id))
 }
 
+/// The changes of some whole shards.
+fn take_few<'a, 'b>(changes: &mut &'a [Change<'b>]) -> &'a [Change<'b>] {
+    let last = changes.get(CHANGES_AT_ONCE).map_or(u32::MAX, |it| it.id / SHARD_IDS);
+    let count = changes.partition_point(|it| it.id / SHARD_IDS <= last);
+    changes.split_off(..count).expect("the count is within the slice")
+}
+
+fn ids_of(changes: &[Change]) -> Vec<EntityId> {
+    changes.iter().map(|change| change.id).collect()
+}
+
 impl Entities {
     pub fn with(&self, entities: Vec<(EntityId, Entity)>, threads: &Threads) -> Self {
         let changes = Self::deal(threads, &[&entities], |it| it.0, |_, it| Some(Change::of(it)));
@@ -93,10 +104,13 @@ impl Entities {
         let made = threads.map(shares.numbers(), |number| {
             let changes = merged(&shares.gather(number));
             let (mut rest, mut note, mut shards) = (&changes[..], begin(changes.len()), Vec::new());
-            while let Some(last) = rest.get(CHANGES_AT_ONCE).or(rest.last()) {
-                let count = rest.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
-                let few = rest.split_off(..count).expect("the count is within the slice");
-                shards.extend(self.next_shards(few, |id, old, new| admit(&mut note, id, old, new)));
+            let mut few = take_few(&mut rest);
+            self.lock(&ids_of(few)).prefetches(few).for_each(drop);
+            while !few.is_empty() {
+                let next = take_few(&mut rest);
+                let admit = |id, old: EntityRef, new: EntityRef| admit(&mut note, id, old, new);
+                shards.extend(self.next_shards((few, next), admit));
+                few = next;
             }
             (shards, note)
         });
@@ -116,7 +130,7 @@ impl Entities {
         let made = threads.map(tasks.collect(), |blocks: &[u32]| {
             let (made, others): (Vec<_>, Vec<_>) = blocks.iter().map(|&block| make(block)).unzip();
             let changes = Vec::from_iter(made.iter().flatten().map(Change::of));
-            (empty.next_shards(&changes, |_, _, new| !new.is_vacant()), others)
+            (empty.next_shards((&changes, &[]), |_, _, new| !new.is_vacant()), others)
         });
         let (shards, others): (_, Vec<_>) = made.into_iter().unzip();
         (empty.with_shards(shards, threads), others.into_iter().flatten().collect())
@@ -126,21 +140,18 @@ impl Entities {
         Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }
     }
 
+    /// Hashing waits for no memory, so that of the `next` changes is fetched meanwhile.
     fn next_shards(
         &self,
-        changes: &[Change],
+        (changes, next): (&[Change], &[Change]),
         mut admit: impl FnMut(EntityId, EntityRef, EntityRef) -> bool,
     ) -> Vec<Leaf<Version>> {
-        let ids = Vec::from_iter(changes.iter().map(|change| change.id));
+        let (ids, next_ids) = (ids_of(changes), ids_of(next));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
-        let locks = self.lock(&ids);
-        let views = locks.iter().map(|(view, _)| view);
-        let mut ahead = views.clone().enumerate().map(|(at, it)| prefetch_change(it, changes, at));
-        ahead.by_ref().take(AHEAD).for_each(drop);
+        let (locks, next_locks) = (self.lock(&ids), self.lock(&next_ids));
         let mut admitted = Vec::with_capacity(changes.len());
         let mut parts = Vec::with_capacity(changes.len());
-        for (view, change) in views.zip(changes) {
-            ahead.next();
+        for ((view, _), change) in locks.iter().zip(changes) {
             let old = view.entity(place(change.id));
             let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
             if admit(change.id, old, EntityRef { record, pages }) {
@@ -148,42 +159,58 @@ impl Entities {
                 parts.push((record, pages.hash()));
             }
         }
-        drop(ahead);
-        drop(locks);
-        let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, entity_leaves(&parts)));
+        let mut ahead = next_locks.prefetches(next);
+        let fetch_some = || ahead.by_ref().take(NODES_AT_ONCE / 4).for_each(drop);
+        let paths = self.hash_paths(&admitted, entity_leaves(&parts), fetch_some);
+        ahead.for_each(drop);
+        drop((locks, next_locks));
+        let shards = by_shard(&admitted).zip(paths);
         shards.map(|(own, (nodes, root))| self.next_shard(own[0].id, own, nodes, root)).collect()
     }
 
     /// For each shard that has changes, its new nodes and its root. `hashes` are the changed leaves.
-    fn hash_paths(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<(Sparse<Hash>, Hash)> {
+    fn hash_paths(
+        &self,
+        changes: &[Change],
+        mut hashes: Vec<Hash>,
+        mut meanwhile: impl FnMut(),
+    ) -> Vec<(Sparse<Hash>, Hash)> {
         let shards = by_shard(changes).map(|own| {
             let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
-            (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count))
+            (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count), own.len())
         });
-        let mut shards = Vec::from_iter(shards);
-        let mut indexes = Vec::from_iter(changes.iter().map(|change| change.id));
-        let mut families = Vec::with_capacity(indexes.len());
+        let (mut shards, mut indexes) = (Vec::from_iter(shards), ids_of(changes));
+        let (mut families, mut parents) = (Vec::with_capacity(indexes.len()), indexes.clone());
         for level in 0..SHARD_LEVEL {
-            let mut new = hashes.iter();
-            let runs = indexes.chunk_by(|a, b| (a ^ b) >> (2 * (SHARD_LEVEL - level)) == 0);
-            for ((old, nodes), run) in shards.iter_mut().zip(runs) {
-                let old = old.view();
-                for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
-                    let first = node_key(level, siblings[0] & !3);
-                    let family = families.push_mut(*old.flat().family(first));
-                    old.patch_family(first, family);
-                    for (&index, hash) in siblings.iter().zip(&mut new) {
-                        family[index as usize % 4] = *hash;
-                        nodes.push(first | (index % 4) as u16, *hash);
-                    }
+            let mut start = 0;
+            for (old, nodes, count) in &mut shards {
+                let new = indexes[start..][..*count].iter().zip(&hashes[start..]);
+                start += *count;
+                // Whether a node begins a family cannot be predicted, so nothing here branches on that.
+                let (first, mut end, mut last) = (families.len(), families.len(), u32::MAX);
+                for (index, _) in new.clone() {
+                    end += usize::from(replace(&mut last, index / 4) != index / 4);
+                    parents[end - 1] = index / 4;
+                }
+                old.view().add_families(level, &parents[first..end], &mut families);
+                (*count, end, last) = (end - first, first, u32::MAX);
+                for (&index, hash) in new {
+                    end += usize::from(replace(&mut last, index / 4) != index / 4);
+                    families[end - 1][index as usize % 4] = *hash;
+                    nodes.push(node_key(level, index), *hash);
                 }
             }
-            hashes = merkle::parents(&families);
+            swap(&mut indexes, &mut parents);
+            hashes.truncate(families.len());
+            for (few, hashes) in
+                families.chunks(NODES_AT_ONCE).zip(hashes.chunks_mut(NODES_AT_ONCE))
+            {
+                meanwhile();
+                merkle::write_parents(few, hashes);
+            }
             families.clear();
-            indexes.iter_mut().for_each(|index| *index /= 4);
-            indexes.dedup();
         }
-        shards.into_iter().map(|(_, nodes)| nodes).zip(hashes).collect()
+        shards.into_iter().map(|(_, nodes, _)| nodes).zip(hashes).collect()
     }
 
     /// Of the shard that holds `id`.
@@ -234,12 +261,16 @@ fn own_levels(changes: &[Change], at: usize) -> u8 {
     SHARD_LEVEL.min((changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1)
 }
 
-fn prefetch_change(view: View, changes: &[Change], at: usize) {
-    let (flat, Some(&Change { id, record, pages })) = (view.flat(), changes.get(at)) else {
-        return;
-    };
-    prefetch(record);
-    prefetch(flat.record(place(id)));
-    pages.unwrap_or(flat.pages(place(id))).prefetch();
-    flat.prefetch_path(id, own_levels(changes, at));
+impl Locks<'_> {
+    /// Each step asks for all that the next of these changes will read.
+    fn prefetches(&self, changes: &[Change]) -> impl Iterator<Item = ()> {
+        self.iter().zip(changes).enumerate().map(|(at, ((view, id), change))| {
+            let flat = view.flat();
+            prefetch(change.record);
+            prefetch(flat.record(place(id)));
+            flat.pages(place(id)).prefetch();
+            change.pages.map(Pages::prefetch);
+            flat.prefetch_path(id, own_levels(changes, at));
+        })
+    }
 }
