@@ -56,7 +56,7 @@ pub fn found<'a>(
             "the folder holds a state already",
         ));
     }
-    let store = Store::load(disk, threads)?.0;
+    let store = Store::load(disk, threads)?;
     let world = generate(play, &Keep::On(&store), threads, progress)?.founded_as(origin);
     store.save(crate::Pace::Fast, &world.entities, Claim::FirstState)?;
     Ok(world.roots())

@@ -11,7 +11,7 @@
 //! [patch](crate::patch) to what the frames before had in their place.
 
 use crate::{
-    entities::Entities,
+    entities::{Contents, Entities},
     entity::{BLOCK_IDS, BLOCK_LEVEL},
     pages::{Location, PageFile, StoredPage},
     patch::{self, Differ},
@@ -23,10 +23,10 @@ use hollowmere_protocol::{Hash, decode};
 use std::sync::Arc;
 
 /// How one block of `new` differs from `old`. Every page that is listed must be placed by now.
-pub(crate) fn encode(old: &Entities, new: &Entities, block: u32, file: &Arc<PageFile>) -> Vec<u8> {
+pub(crate) fn encode(old: &Contents, new: &Entities, block: u32, file: &Arc<PageFile>) -> Vec<u8> {
     let (mut frame, mut differ) = (Vec::new(), Differ::default());
     let out = &mut frame;
-    new.changes_since(old, (BLOCK_LEVEL, block), |id, old, new| {
+    old.changes_in(new, (BLOCK_LEVEL, block), |id, old, new| {
         let has_new_pages = !new.pages.is_shared_with(old.pages);
         varint::put(out, 2 * (id % BLOCK_IDS) as usize + usize::from(has_new_pages));
         put_changed(out, &mut differ, old.record, new.record);

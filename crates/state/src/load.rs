@@ -4,7 +4,7 @@
 use crate::{
     Threads, aside,
     checkpoint::{self, Claim, Frame, Reader, UNFINISHED},
-    entities::Entities,
+    entities::{Contents, Entities},
     entity::{BLOCK_IDS, Entity},
     frame::StoredEntity,
     pages::{Location, PAGE_FILE, PageFile, Pages, StoredPage},
@@ -18,6 +18,7 @@ use std::{
 };
 
 pub(crate) struct Loaded {
+    pub entities: Entities,
     pub saved: Saved,
     pub claim: Claim,
     pub damaged_blocks: BTreeSet<u32>,
@@ -102,7 +103,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     }
 
     let saved = Saved {
-        entities,
+        contents: Contents::of(&entities),
         vacated: Vec::new(),
         tick: None,
         kept: None,
@@ -112,7 +113,7 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
             .map(|(&block, frames)| (block, (frames[0].0, frames[0].1.length)))
             .collect(),
     };
-    Ok(Loaded { saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
+    Ok(Loaded { entities, saved, claim, damaged_blocks, read_error: reader.error.into_inner() })
 }
 
 fn load_block(

@@ -60,7 +60,7 @@ pub fn import(
     threads: &Threads,
 ) -> io::Result<()> {
     let invalid = |what: &str| io::Error::new(io::ErrorKind::InvalidData, what);
-    let (store, mut import) = (Store::load(disk, threads)?.0, Import::default());
+    let (store, mut import) = (Store::load(disk, threads)?, Import::default());
     for part in parts {
         import = import
             .with(part?.as_ref(), &store, threads)?

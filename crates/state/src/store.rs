@@ -10,7 +10,7 @@ use crate::{
     cache::BATCH,
     certificates::verify,
     checkpoint::{self, Claim, UNFINISHED, Writer},
-    entities::Entities,
+    entities::{Contents, Entities},
     entity::{BLOCK_IDS, BLOCK_LEVEL},
     frame,
     load::load,
@@ -60,7 +60,7 @@ struct Rewrite {
 /// The last checkpoint.
 pub(crate) struct Saved {
     /// Holding them keeps their slots from being used again.
-    pub entities: Entities,
+    pub contents: Contents,
     /// Likewise for the slots that it names and that their pages have left since.
     pub vacated: Vec<Pages>,
     /// `None` unless the checkpoint is a whole, certified state.
@@ -108,8 +108,7 @@ impl Store {
         founding: &Founding,
         threads: &Threads,
     ) -> io::Result<(Self, Opened)> {
-        let (mut store, claim) = Self::load_within(budget, disk, threads)?;
-        let entities = store.saved.lock().entities.clone();
+        let (mut store, claim, entities) = Self::load_within(budget, disk, threads)?;
         let certified = match claim {
             Claim::Unfinished => None,
             Claim::FirstState => Some(Certified::of_founding(founding)),
@@ -144,15 +143,15 @@ impl Store {
     }
 
     /// For a store in which no tick is played.
-    pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {
-        Self::load_within(Budget::for_work(0), disk, threads)
+    pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<Self> {
+        Ok(Self::load_within(Budget::for_work(0), disk, threads)?.0)
     }
 
     fn load_within(
         budget: Budget,
         disk: Arc<dyn Disk>,
         threads: &Threads,
-    ) -> io::Result<(Self, Claim)> {
+    ) -> io::Result<(Self, Claim, Entities)> {
         let pages = PageFile::new(disk, budget.patch_bytes);
         let loaded = load(&pages, threads)?;
         let store = Self {
@@ -165,7 +164,7 @@ impl Store {
             placing: false.into(),
             read_error: loaded.read_error,
         };
-        Ok((store, loaded.claim))
+        Ok((store, loaded.claim, loaded.entities))
     }
 
     /// Why the state could not be read or verified when the store was opened. The disk may then hold a
@@ -304,7 +303,7 @@ impl Store {
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
             saved.vacated.extend(rewrite.vacated);
             let mut pacer = self.pacer(PAGE_FILE, pace);
-            self.place_new_pages(&mut pacer, &saved.entities, entities)?;
+            self.place_new_pages(&mut pacer, &saved.contents, entities)?;
             let mut writer = Writer::new(self.pacer(UNFINISHED, pace));
             let whole =
                 self.write_frames((&mut writer, &mut pacer), saved, entities, rewrite.blocks)?;
@@ -313,7 +312,7 @@ impl Store {
             self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
             let length = writer.commit(number, claim.clone())?;
 
-            saved.entities = entities.clone();
+            saved.contents = Contents::of(entities);
             saved.vacated.clear();
             saved.tick = claim.tick();
             saved.kept = None;
@@ -336,8 +335,8 @@ impl Store {
         Pacer::new(&*self.pages.disk, name, pace, self.budget)
     }
 
-    fn place_new_pages(&self, pacer: &mut Pacer, old: &Entities, new: &Entities) -> io::Result<()> {
-        self.in_batches(new.pages_since(old).into_iter(), |batch| {
+    fn place_new_pages(&self, pacer: &mut Pacer, old: &Contents, new: &Entities) -> io::Result<()> {
+        self.in_batches(old.new_pages_in(new).into_iter(), |batch| {
             self.settle(pacer, batch).map(|()| pacer.rest_if_due())
         })
     }
@@ -421,7 +420,7 @@ impl Store {
         entities: &Entities,
         mut whole: BTreeSet<u32>,
     ) -> io::Result<BTreeMap<u32, u32>> {
-        let nothing = Entities::default();
+        let nothing = Contents::default();
         let frame = |old, block| frame::encode(old, entities, block, &self.pages);
         let mut add_whole = |writer: &mut Writer, block| {
             self.retire_patches(pacer, (entities, block), &mut saved.vacated)?;
@@ -433,7 +432,7 @@ impl Store {
         let mut others: Vec<_> = saved.whole_in.keys().copied().collect();
         others.retain(|block| !whole.contains(block));
         for &block in &others {
-            let changes = frame(&saved.entities, block);
+            let changes = frame(&saved.contents, block);
             if !changes.is_empty() {
                 writer.add(block, false, &changes)?;
             }

@@ -3,6 +3,7 @@
 //! The ids are cut into shards. The small tree above them is copied where it changes. A shard
 //! changes in place, and keeps what it replaced for as long as an older value needs it (`version`).
 
+mod contents;
 mod flat;
 mod patch;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod tests;
 mod update;
 mod version;
 
+pub(crate) use contents::Contents;
 pub(crate) use patch::Span;
 pub(crate) use update::Change;
 
@@ -208,24 +210,6 @@ impl Entities {
                 }
             }
         }
-    }
-
-    /// By rising id, the lists of pages that are not the same ones in memory as `old` has.
-    pub fn pages_since(&self, old: &Self) -> Vec<Pages> {
-        let mut lists = Vec::new();
-        for ids in self.stretches(old, (ENTITY_DEPTH, 0)) {
-            let (old, new) = (old.shard_of(ids.start).lock(), self.shard_of(ids.start).lock());
-            let (old, new) = (old.view(), new.view());
-            let places = old.places_apart(new, 0..SHARD_IDS as u16, false);
-            let pairs = old.entities(&places).into_iter().zip(new.entities(&places));
-            let unshared = pairs.filter(|(old, new)| !old.pages.is_shared_with(new.pages));
-            let unshared = Vec::from_iter(unshared.map(|(_, new)| new.pages));
-            for few in unshared.chunks(BATCH) {
-                few.iter().for_each(|pages| pages.prefetch());
-                lists.extend(few.iter().copied().cloned());
-            }
-        }
-        lists
     }
 
     /// The ids under one node, shard by shard, without the shards that both values lack.

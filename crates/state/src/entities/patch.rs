@@ -1,15 +1,11 @@
 //! How one version of a shard differs from a neighbouring version.
 
-use super::{SHARD_IDS, SHARD_LEVEL};
 use crate::{
     cache::{BATCH, prefetch},
     pages::Pages,
 };
 use hollowmere_protocol::Hash;
 use std::{mem::take, ops::Range};
-
-/// All places and [`node_key`](super::flat::node_key)s are lower.
-const KEYS_MAX: usize = SHARD_LEVEL as usize * SHARD_IDS as usize;
 
 /// The records, page lists and tree nodes that a version has in place of its neighbour's.
 #[derive(Clone, Default)]
@@ -30,15 +26,17 @@ impl Patch {
     }
 
     /// Takes from the neighbour's patch whatever this one lacks, so that the neighbour can go.
-    pub fn absorb(&mut self, next: &mut Self) {
+    pub fn absorb(&mut self, next: &mut Self, with_hashes: bool) {
         let Records { spans, bytes } = &mut self.records;
-        for keys in [&spans.keys, &next.records.spans.keys, &self.hashes.keys, &next.hashes.keys] {
+        for keys in [&spans.keys, &next.records.spans.keys, &self.pages.keys, &next.pages.keys] {
             prefetch(&keys[..]);
         }
         let theirs = &next.records.bytes;
         spans.absorb(&mut next.records.spans, |span| Span::append(bytes, span.of(theirs)));
         self.pages.absorb(&mut next.pages, take);
-        self.hashes.absorb(&mut next.hashes, |hash| *hash);
+        if with_hashes {
+            self.hashes.absorb(&mut next.hashes, |hash| *hash);
+        }
     }
 }
 
@@ -137,33 +135,31 @@ impl<T> Sparse<T> {
         }
     }
 
-    /// Leaves `other` fit only to be dropped.
     fn absorb(&mut self, other: &mut Self, mut adopt: impl FnMut(&mut T) -> T) {
-        // Whether a key is new cannot be predicted, so nothing here branches on that.
-        let mut has = [0_u64; KEYS_MAX / 64];
-        self.keys.iter().for_each(|&(key, _)| has[usize::from(key / 64)] |= 1 << (key % 64));
-        let mut count = 0;
-        for at in 0..other.keys.len() {
-            let entry @ (key, _) = other.keys[at];
-            other.keys[count] = entry;
-            count += usize::from(has[usize::from(key / 64)] >> (key % 64) & 1 == 0);
+        const STRIDE: usize = 8;
+        let (mut added, mut at) = (Vec::with_capacity(other.keys.len()), 0);
+        for &(key, index) in &other.keys {
+            // A version that is held for long has a hundred times as many keys as one tick's.
+            while self.keys.get(at + STRIDE).is_some_and(|it| it.0 <= key) {
+                at += STRIDE;
+            }
+            at += self.keys[at..].iter().take(STRIDE).filter(|it| it.0 < key).count();
+            if self.keys.get(at).is_none_or(|it| it.0 != key) {
+                prefetch(&other.values[usize::from(index)]);
+                added.push((at, (key, index)));
+            }
         }
-        let mut added = take(&mut other.keys);
-        added.truncate(count);
-        added.iter().for_each(|&(_, index)| prefetch(&other.values[usize::from(index)]));
         self.values.reserve(added.len());
-        for (_, index) in &mut added {
+        for (_, (_, index)) in &mut added {
             let theirs = std::mem::replace(index, self.values.len() as u16);
             self.values.push(adopt(&mut other.values[usize::from(theirs)]));
         }
         let mut end = self.keys.len();
         self.keys.resize(end + added.len(), (0, 0));
-        for (count_before, entry) in added.into_iter().enumerate().rev() {
-            while end > 0 && self.keys[end - 1].0 > entry.0 {
-                self.keys[end + count_before] = self.keys[end - 1];
-                end -= 1;
-            }
-            self.keys[end + count_before] = entry;
+        for (count_before, (at, key)) in added.into_iter().enumerate().rev() {
+            self.keys.copy_within(at..end, at + count_before + 1);
+            self.keys[at + count_before] = key;
+            end = at;
         }
     }
 }

@@ -33,6 +33,8 @@ struct Shard {
 struct Link {
     /// Whether its [`Version`] still exists.
     is_held: bool,
+    /// Whether only its records and pages will ever be read. No other version is a patch on such a one.
+    lacks_hashes: bool,
     /// The neighbour, and the patch on it. The head has none, nor has a link that is free.
     step: Option<(usize, Box<Patch>)>,
 }
@@ -45,7 +47,7 @@ impl Default for Version {
 
 impl Version {
     fn alone(flat: Flat) -> Self {
-        let shard = Shard { flat, head: 0, links: vec![Link { is_held: true, step: None }] };
+        let shard = Shard { flat, head: 0, links: vec![Link { is_held: true, ..Link::default() }] };
         Self { shard: Arc::new(RwLock::new(shard)), number: 0 }
     }
 
@@ -83,14 +85,16 @@ impl Version {
         }
         shard.move_head(self.number);
         let undo = shard.flat.replace(records, pages, hashes);
-        let free = shard.links.iter().position(|link| !link.is_held && link.step.is_none());
-        shard.head = free.unwrap_or_else(|| {
-            shard.links.push(Link::default());
-            shard.links.len() - 1
-        });
-        shard.links[shard.head].is_held = true;
+        shard.head = shard.add(Link { is_held: true, ..Link::default() });
         shard.links[self.number].step = Some((shard.head, Box::new(undo)));
         Self { shard: self.shard.clone(), number: shard.head }
+    }
+
+    /// A version with the same records and pages, whose hashes mean nothing. Do not make another from it.
+    pub fn without_hashes(&self) -> Self {
+        let step = Some((self.number, Box::default()));
+        let number = self.shard.write().add(Link { is_held: true, lacks_hashes: true, step });
+        Self { shard: self.shard.clone(), number }
     }
 }
 
@@ -113,6 +117,16 @@ impl Shard {
     fn view(&self, number: usize) -> View<'_> {
         let first = if number == self.head { None } else { self.links[number].step.as_ref() };
         View { shard: self, first }
+    }
+
+    fn add(&mut self, link: Link) -> usize {
+        let free = self.links.iter().position(|link| !link.is_held && link.step.is_none());
+        let number = free.unwrap_or_else(|| {
+            self.links.push(Link::default());
+            self.links.len() - 1
+        });
+        self.links[number] = link;
+        number
     }
 
     fn neighbour(&self, number: usize) -> Option<usize> {
@@ -145,9 +159,9 @@ impl Shard {
             self.move_head(dependant?);
         }
         let (neighbour, mut patch) = self.links[number].step.take().expect("it is not the head");
-        if let Some(step) = dependant.and_then(|dependant| self.links[dependant].step.as_mut()) {
+        if let Some(Link { step: Some(step), lacks_hashes, .. }) = dependant.map(|it| &mut self.links[it]) {
             step.0 = neighbour;
-            step.1.absorb(&mut patch);
+            step.1.absorb(&mut patch, !*lacks_hashes);
         }
         Some(patch)
     }
