@@ -187,8 +187,7 @@ pub(crate) fn follow(
             let length = SHARE_CHANGES * round_count;
             let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
             let next = threads.map(shares.numbers(), |number| {
-                let mut changes = shares.gather(number);
-                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let changes = shares.sorted(number, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
                 let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
                 Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
             });

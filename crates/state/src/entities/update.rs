@@ -2,8 +2,11 @@
 //! they fill the vector lanes. A shard is locked against readers only while they are copied in.
 
 use super::{
-    Entities, Locks, SHARD_IDS, SHARD_LEVEL, flat::node_key, patch::Sparse, place, share_a_shard,
-    version::Version,
+    Entities, SHARD_IDS, SHARD_LEVEL,
+    flat::node_key,
+    patch::Sparse,
+    place, share_a_shard,
+    version::{Version, View},
 };
 use crate::{
     Threads,
@@ -22,8 +25,10 @@ use std::{
 const SHARE_CHANGES: usize = 768;
 /// Shards are hashed together until they have so many changes: few enough to stay in the cache.
 const CHANGES_AT_ONCE: usize = 192;
-/// So many nodes fill the lanes. After each such few, some of the next changes' memory is asked for.
-const NODES_AT_ONCE: usize = 16;
+/// How many changes ahead their memory is asked for.
+const AHEAD: usize = 16;
+/// Enough to fill the lanes. Memory that was asked for comes while they are hashed.
+const LEAVES_AT_ONCE: usize = 16;
 
 /// An entity's new content.
 #[derive(Clone, Copy)]
@@ -45,33 +50,17 @@ impl<'a> Change<'a> {
     }
 }
 
-/// One for each entity, by rising id.
-fn merged<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
-    let mut order = Vec::from_iter((0..).zip(changes).map(|(at, it)| u64::from(it.id) << 32 | at));
-    order.sort_unstable();
-    let mut merged = Vec::<Change>::with_capacity(order.len());
-    for change in order.into_iter().map(|key| changes[key as u32 as usize]) {
-        match merged.last_mut().filter(|last| last.id == change.id) {
-            Some(earlier) => *earlier = change.over(*earlier),
-            None => merged.push(change),
-        }
-    }
-    merged
+/// One for each entity of a share, by rising id.
+fn merged<'a>(shares: &Shares<Change<'a>>, number: usize) -> Vec<Change<'a>> {
+    let mut changes = shares.sorted(number, |it| it.id.into());
+    changes.dedup_by(|later, earlier| {
+        (later.id == earlier.id).then(|| *earlier = later.over(*earlier)).is_some()
+    });
+    changes
 }
 
 fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Change<'b>]> {
     changes.chunk_by(|a, b| share_a_shard(&a.id, &b.id))
-}
-
-/// The changes of some whole shards.
-fn take_few<'a, 'b>(changes: &mut &'a [Change<'b>]) -> &'a [Change<'b>] {
-    let last = changes.get(CHANGES_AT_ONCE).map_or(u32::MAX, |it| it.id / SHARD_IDS);
-    let count = changes.partition_point(|it| it.id / SHARD_IDS <= last);
-    changes.split_off(..count).expect("the count is within the slice")
-}
-
-fn ids_of(changes: &[Change]) -> Vec<EntityId> {
-    changes.iter().map(|change| change.id).collect()
 }
 
 impl Entities {
@@ -102,15 +91,12 @@ impl Entities {
         then: impl FnOnce(Vec<N>) -> T + Send,
     ) -> (Self, T) {
         let made = threads.map(shares.numbers(), |number| {
-            let changes = merged(&shares.gather(number));
+            let changes = merged(shares, number);
             let (mut rest, mut note, mut shards) = (&changes[..], begin(changes.len()), Vec::new());
-            let mut few = take_few(&mut rest);
-            self.lock(&ids_of(few)).prefetches(few).for_each(drop);
-            while !few.is_empty() {
-                let next = take_few(&mut rest);
-                let admit = |id, old: EntityRef, new: EntityRef| admit(&mut note, id, old, new);
-                shards.extend(self.next_shards((few, next), admit));
-                few = next;
+            while let Some(last) = rest.get(CHANGES_AT_ONCE).or(rest.last()) {
+                let count = rest.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
+                let few = rest.split_off(..count).expect("the count is within the slice");
+                shards.extend(self.next_shards(few, |id, old, new| admit(&mut note, id, old, new)));
             }
             (shards, note)
         });
@@ -130,41 +116,45 @@ impl Entities {
         let made = threads.map(tasks.collect(), |blocks: &[u32]| {
             let (made, others): (Vec<_>, Vec<_>) = blocks.iter().map(|&block| make(block)).unzip();
             let changes = Vec::from_iter(made.iter().flatten().map(Change::of));
-            (empty.next_shards((&changes, &[]), |_, _, new| !new.is_vacant()), others)
+            (empty.next_shards(&changes, |_, _, new| !new.is_vacant()), others)
         });
         let (shards, others): (_, Vec<_>) = made.into_iter().unzip();
         (empty.with_shards(shards, threads), others.into_iter().flatten().collect())
     }
 
-    fn with_shards(&self, shards: Vec<Vec<Leaf<Version>>>, threads: &Threads) -> Self {
+    pub(super) fn with_shards(&self, shards: Vec<Vec<Leaf<Version>>>, threads: &Threads) -> Self {
         Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }
     }
 
-    /// Hashing waits for no memory, so that of the `next` changes is fetched meanwhile.
     fn next_shards(
         &self,
-        (changes, next): (&[Change], &[Change]),
+        changes: &[Change],
         mut admit: impl FnMut(EntityId, EntityRef, EntityRef) -> bool,
     ) -> Vec<Leaf<Version>> {
-        let (ids, next_ids) = (ids_of(changes), ids_of(next));
+        let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
-        let (locks, next_locks) = (self.lock(&ids), self.lock(&next_ids));
-        let mut admitted = Vec::with_capacity(changes.len());
-        let mut parts = Vec::with_capacity(changes.len());
-        for ((view, _), change) in locks.iter().zip(changes) {
-            let old = view.entity(place(change.id));
+        let locks = self.lock(&ids);
+        let mut ahead = locks.iter().zip(changes).map(|((view, _), it)| prefetch_change(view, it));
+        ahead.by_ref().take(AHEAD).for_each(drop);
+        let (mut admitted, mut leaves) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
+        let mut parts = Vec::with_capacity(LEAVES_AT_ONCE);
+        for (at, ((view, id), change)) in locks.iter().zip(changes).enumerate() {
+            ahead.next();
+            view.flat().prefetch_path(id, own_levels(changes, at));
+            let old = view.entity(place(id));
             let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
-            if admit(change.id, old, EntityRef { record, pages }) {
+            if admit(id, old, EntityRef { record, pages }) {
                 admitted.push(*change);
                 parts.push((record, pages.hash()));
             }
+            if parts.len() == LEAVES_AT_ONCE || at + 1 == changes.len() {
+                leaves.extend(entity_leaves(&parts));
+                parts.clear();
+            }
         }
-        let mut ahead = next_locks.prefetches(next);
-        let fetch_some = || ahead.by_ref().take(NODES_AT_ONCE / 4).for_each(drop);
-        let paths = self.hash_paths(&admitted, entity_leaves(&parts), fetch_some);
-        ahead.for_each(drop);
-        drop((locks, next_locks));
-        let shards = by_shard(&admitted).zip(paths);
+        drop(ahead);
+        drop(locks);
+        let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, leaves));
         shards.map(|(own, (nodes, root))| self.next_shard(own[0].id, own, nodes, root)).collect()
     }
 
@@ -173,13 +163,12 @@ impl Entities {
         &self,
         changes: &[Change],
         mut hashes: Vec<Hash>,
-        mut meanwhile: impl FnMut(),
     ) -> Vec<(Sparse<Hash>, Hash)> {
         let shards = by_shard(changes).map(|own| {
             let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
             (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count), own.len())
         });
-        let (mut shards, mut indexes) = (Vec::from_iter(shards), ids_of(changes));
+        let (mut shards, mut indexes) = (Vec::from_iter(shards), Vec::from_iter(changes.iter().map(|change| change.id)));
         let (mut families, mut parents) = (Vec::with_capacity(indexes.len()), indexes.clone());
         for level in 0..SHARD_LEVEL {
             let mut start = 0;
@@ -202,12 +191,7 @@ impl Entities {
             }
             swap(&mut indexes, &mut parents);
             hashes.truncate(families.len());
-            for (few, hashes) in
-                families.chunks(NODES_AT_ONCE).zip(hashes.chunks_mut(NODES_AT_ONCE))
-            {
-                meanwhile();
-                merkle::write_parents(few, hashes);
-            }
+            merkle::write_parents(&families, &mut hashes);
             families.clear();
         }
         shards.into_iter().map(|(_, nodes, _)| nodes).zip(hashes).collect()
@@ -261,16 +245,10 @@ fn own_levels(changes: &[Change], at: usize) -> u8 {
     SHARD_LEVEL.min((changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1)
 }
 
-impl Locks<'_> {
-    /// Each step asks for all that the next of these changes will read.
-    fn prefetches(&self, changes: &[Change]) -> impl Iterator<Item = ()> {
-        self.iter().zip(changes).enumerate().map(|(at, ((view, id), change))| {
-            let flat = view.flat();
-            prefetch(change.record);
-            prefetch(flat.record(place(id)));
-            flat.pages(place(id)).prefetch();
-            change.pages.map(Pages::prefetch);
-            flat.prefetch_path(id, own_levels(changes, at));
-        })
-    }
+fn prefetch_change(view: View, &Change { id, record, pages }: &Change) {
+    let flat = view.flat();
+    prefetch(record);
+    prefetch(flat.record(place(id)));
+    flat.pages(place(id)).prefetch();
+    pages.map(Pages::prefetch);
 }
