@@ -3,6 +3,10 @@
 //! The state is far larger than any processor's cache. One pointer after another, each wait for memory
 //! is paid in full. A short loop that asks for many places waits for dozens at once, and the work that
 //! follows finds them in the cache.
+//!
+//! The loop must be short. A request for a page of memory that the processor has not lately used holds
+//! up all but the next few hundred instructions, until that page is found: about 130 ns alone, and
+//! 6 ns among many. So ask for [the starts](prefetch_starts) first, and only for the rest amid other work.
 
 /// Items to work on at a time: enough to overlap the waits, few enough to stay in the cache.
 pub const BATCH: usize = 32;
@@ -17,6 +21,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
         prefetch_line(line);
         line = line.wrapping_add(LINE_BYTES);
     }
+}
+
+/// Of each value's first bytes. Keep the iterator plain, and collect what takes branches or searches.
+#[inline]
+pub fn prefetch_starts<'a, T: ?Sized + 'a>(values: impl IntoIterator<Item = &'a T>) {
+    values.into_iter().for_each(|value| prefetch_line(std::ptr::from_ref(value).cast()));
 }
 
 /// Of the counts that a clone or a drop will change.

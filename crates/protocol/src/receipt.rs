@@ -4,7 +4,7 @@
 
 use crate::{
     Action, ActionId, Domain, ENTITY_DEPTH, EntityId, Hash, Header, Spread,
-    cache::prefetch,
+    cache::prefetch_starts,
     keys::PublicKey,
     merkle::{BadProof, Claim, Path, Proof, Tree},
 };
@@ -115,10 +115,8 @@ impl Receipts {
             let mut applied = Vec::with_capacity(range.len());
             applied.extend(range.filter_map(|at| Some((&inputs[at], outcome(at)?))));
             // The outcomes lie all over memory, and come while the actions are hashed.
-            let ids = Action::ids(applied.iter().map(|&(action, outcome)| {
-                prefetch(outcome);
-                action
-            }));
+            prefetch_starts(applied.iter().map(|it| it.1));
+            let ids = Action::ids(applied.iter().map(|&(action, _)| action));
             let mut outcomes = Vec::with_capacity(applied.iter().map(|it| it.1.len()).sum());
             applied.iter().for_each(|(_, outcome)| outcomes.extend_from_slice(outcome));
             let mut outcomes = Bytes::from(outcomes);

@@ -55,30 +55,6 @@ impl<T: Clone + Send> Shares<T> {
         Vec::from_iter(self.parts(number)).concat()
     }
 
-    /// One share's items by rising key, and those of one key in the order of the lists.
-    ///
-    /// They are dealt once more, by their keys' highest bits, into about as many piles as there are
-    /// items. Few are then left to compare, unless the keys are very uneven.
-    pub fn sorted(&self, number: usize, key: impl Fn(&T) -> u64) -> Vec<T> {
-        let items = || self.parts(number).flatten();
-        let Some(first) = items().next() else { return Vec::new() };
-        let (low, high) = items().map(&key).fold((u64::MAX, 0), |(a, b), it| (a.min(it), b.max(it)));
-        let count: usize = self.parts(number).map(<[T]>::len).sum();
-        let shift = ((high - low) | 1).ilog2().saturating_sub(count.ilog2());
-        let pile = |item: &T| ((key(item) - low) >> shift) as usize;
-        let mut starts = vec![0; ((high - low) >> shift) as usize + 1];
-        items().for_each(|item| starts[pile(item)] += 1);
-        starts.iter_mut().fold(0, |start, it| start + std::mem::replace(it, start));
-        let mut sorted = vec![first.clone(); count];
-        items().for_each(|item| {
-            let start = &mut starts[pile(item)];
-            sorted[*start] = item.clone();
-            *start += 1;
-        });
-        sorted.chunk_by_mut(|a, b| pile(a) == pile(b)).for_each(|pile| pile.sort_by_key(&key));
-        sorted
-    }
-
     fn parts(&self, number: usize) -> impl Iterator<Item = &[T]> {
         self.hands.iter().map(move |hand| &hand[number][..])
     }

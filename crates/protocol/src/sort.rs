@@ -43,7 +43,8 @@ fn sorted_shares<'a>(threads: &impl Spread, lists: &[&'a [Action]]) -> Vec<Vec<K
     let keyed = |_, action: &'a Action| Some((owner(action), action.sequence, action));
     let dealt = Shares::deal(threads, lists, SHARE_ACTIONS, owner, keyed);
     threads.map(dealt.numbers(), |number| {
-        let mut share = dealt.sorted(number, |it| it.0);
+        let mut share = dealt.gather(number);
+        share.sort_unstable_by_key(|it| it.0);
         share.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
         share.dedup_by(|b, a| (a.0, a.1) == (b.0, b.1) && a.2.body == b.2.body);
         share

@@ -5,7 +5,7 @@
 
 use crate::{
     Threads, World,
-    cache::{BATCH, prefetch, prefetch_counts_before},
+    cache::{BATCH, prefetch, prefetch_counts_before, prefetch_starts},
     sights::{Seen, SightChange, Sights},
     tree::{Leaf, Tree},
 };
@@ -111,7 +111,8 @@ impl Default for Scenes {
 impl Drop for Scenes {
     fn drop(&mut self) {
         std::mem::replace(&mut self.tree, Tree::empty(SCENE_DEPTH)).dismantle(|scenes| {
-            scenes.iter().flat_map(Scene::allocations).for_each(prefetch_counts_before);
+            let counted = Vec::from_iter(scenes.iter().flat_map(Scene::allocations));
+            counted.into_iter().for_each(prefetch_counts_before);
         });
     }
 }
@@ -187,7 +188,8 @@ pub(crate) fn follow(
             let length = SHARE_CHANGES * round_count;
             let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
             let next = threads.map(shares.numbers(), |number| {
-                let changes = shares.sorted(number, |it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let mut changes = shares.gather(number);
+                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
                 let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
                 Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
             });
@@ -207,8 +209,10 @@ pub(crate) fn follow(
 fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
     let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
     let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
-    let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
-    areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
+    let olds = Vec::from_iter(olds);
+    prefetch_starts(olds.iter().copied());
+    olds.iter().copied().for_each(prefetch);
+    prefetch_starts(areas.iter().copied().flatten().map(|change| change.sight));
     let changes = areas.iter().map(|changes| changes.iter().map(|it| (it.key, it.sight)));
     let deltas = SceneDelta::new_each(changes);
     let news = Scene::apply_each(olds.into_iter().zip(&deltas));

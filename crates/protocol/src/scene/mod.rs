@@ -163,8 +163,6 @@ impl Scene {
     ) -> Result<Vec<Self>, SceneError> {
         let (mut changes, mut scenes) = (Vec::new(), SmallVec::<[_; 9]>::new());
         for (scene, delta) in changed {
-            scene.citizens.prefetch_children();
-            scene.fixtures.prefetch_children();
             let start = changes.len();
             delta.parse_into(&mut changes)?;
             if !changes[start..].iter().all(|change| scene.filter.passes(change.key)) {
@@ -178,6 +176,7 @@ impl Scene {
             [(&scene.citizens, scene.filter.thinning(), citizens), (&scene.fixtures, 0, fixtures)]
         });
         let tries: SmallVec<[_; 18]> = tries.collect();
+        trie::prefetch_nodes(&tries);
         let mut ahead = tries.iter().map(|(trie, depth, changes)| trie.prefetch(*depth, changes));
         ahead.by_ref().take(TRIES_AHEAD).for_each(drop);
         let mut builder = Builder::default();

@@ -101,26 +101,16 @@ impl Trie {
         }
     }
 
-    /// Of all that [`Builder::apply`] will read or count.
+    /// Of all that [`Builder::apply`] will read for these changes.
     pub fn prefetch(&self, depth: u8, changes: &[Entry]) {
         match &self.node {
-            _ if changes.is_empty() => {
-                self.allocation().into_iter().for_each(prefetch_counts_before)
-            }
-            Node::Empty => {}
-            Node::Leaf(bytes) => prefetch(&**bytes),
-            Node::Split(children) => {
+            Node::Leaf(bytes) if !changes.is_empty() => prefetch(&**bytes),
+            Node::Split(children) if !changes.is_empty() => {
                 let (left, right) = sides(changes, depth);
                 children[0].prefetch(depth + 1, left);
                 children[1].prefetch(depth + 1, right);
             }
-        }
-    }
-
-    /// Of what [`Self::prefetch`] would wait for first.
-    pub fn prefetch_children(&self) {
-        if let Node::Split(children) = &self.node {
-            prefetch(&**children);
+            _ => {}
         }
     }
 
@@ -130,6 +120,25 @@ impl Trie {
         builder.bytes.extend_from_slice(bytes);
         builder.cut(0..bytes.len(), depth);
         builder.finish().pop().expect("one trie was planned")
+    }
+}
+
+/// A trie, its depth, and the changes that belong under it.
+pub(super) type Changed<'a> = (&'a Trie, u8, &'a [Entry<'a>]);
+
+/// Of the start of each node that the changes will read or count, level by level.
+pub(super) fn prefetch_nodes(tries: &[Changed]) {
+    let mut level = SmallVec::<[_; STEPS_USUAL]>::from_slice(tries);
+    while !level.is_empty() {
+        let starts = level.iter().filter_map(|it| it.0.allocation());
+        starts.collect::<SmallVec<[_; STEPS_USUAL]>>().into_iter().for_each(prefetch_counts_before);
+        for (trie, depth, changes) in std::mem::take(&mut level) {
+            if let (Node::Split(children), [_, ..]) = (&trie.node, changes) {
+                prefetch(&**children);
+                let (left, right) = sides(changes, depth);
+                level.extend([(&children[0], depth + 1, left), (&children[1], depth + 1, right)]);
+            }
+        }
     }
 }
 

@@ -16,7 +16,7 @@ pub(crate) use patch::Span;
 pub(crate) use update::Change;
 
 use crate::{
-    cache::{BATCH, prefetch},
+    cache::{BATCH, prefetch, prefetch_starts},
     entity::{Entity, EntityRef},
     pages::Pages,
     tree::Tree,
@@ -89,8 +89,11 @@ impl Entities {
     /// Lends each one's record in turn. The waits for memory overlap, so give it a few dozen.
     pub fn records_of(&self, ids: &[EntityId], mut visit: impl FnMut(EntityId, &[u8])) {
         let locks = self.lock(ids);
-        locks.iter().for_each(|(view, id)| prefetch(view.flat().record(place(id))));
-        locks.iter().for_each(|(view, id)| visit(id, view.record(place(id))));
+        let mut records = Vec::with_capacity(ids.len());
+        locks.iter().for_each(|(view, id)| records.push(view.record(place(id))));
+        prefetch_starts(records.iter().copied());
+        records.iter().copied().for_each(prefetch);
+        ids.iter().zip(records).for_each(|(&id, record)| visit(id, record));
     }
 
     /// Locks the shards of all these ids, and asks for their slots.
@@ -198,6 +201,7 @@ impl Entities {
                 !std::ptr::eq(old.record, new.record) || !old.pages.is_shared_with(new.pages)
             });
             for batch in Vec::from_iter(unshared).chunks(BATCH) {
+                prefetch_starts(batch.iter().flat_map(|(_, (old, new))| [old.record, new.record]));
                 batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
                 let paged =
                     batch.iter().filter(|(_, (old, new))| !old.pages.is_shared_with(new.pages));

@@ -6,11 +6,11 @@ use super::{
     flat::node_key,
     patch::Sparse,
     place, share_a_shard,
-    version::{Version, View},
+    version::Version,
 };
 use crate::{
     Threads,
-    cache::prefetch,
+    cache::{prefetch, prefetch_starts},
     entity::{BLOCK_IDS, Entity, EntityRef},
     pages::Pages,
     tree::Leaf,
@@ -26,9 +26,7 @@ const SHARE_CHANGES: usize = 768;
 /// Shards are hashed together until they have so many changes: few enough to stay in the cache.
 const CHANGES_AT_ONCE: usize = 192;
 /// How many changes ahead their memory is asked for.
-const AHEAD: usize = 16;
-/// Enough to fill the lanes. Memory that was asked for comes while they are hashed.
-const LEAVES_AT_ONCE: usize = 16;
+const AHEAD: usize = 8;
 
 /// An entity's new content.
 #[derive(Clone, Copy)]
@@ -50,13 +48,18 @@ impl<'a> Change<'a> {
     }
 }
 
-/// One for each entity of a share, by rising id.
-fn merged<'a>(shares: &Shares<Change<'a>>, number: usize) -> Vec<Change<'a>> {
-    let mut changes = shares.sorted(number, |it| it.id.into());
-    changes.dedup_by(|later, earlier| {
-        (later.id == earlier.id).then(|| *earlier = later.over(*earlier)).is_some()
-    });
-    changes
+/// One for each entity, by rising id.
+fn merged<'a>(changes: &[Change<'a>]) -> Vec<Change<'a>> {
+    let mut order = Vec::from_iter((0..).zip(changes).map(|(at, it)| u64::from(it.id) << 32 | at));
+    order.sort_unstable();
+    let mut merged = Vec::<Change>::with_capacity(order.len());
+    for change in order.into_iter().map(|key| changes[key as u32 as usize]) {
+        match merged.last_mut().filter(|last| last.id == change.id) {
+            Some(earlier) => *earlier = change.over(*earlier),
+            None => merged.push(change),
+        }
+    }
+    merged
 }
 
 fn by_shard<'a, 'b>(changes: &'a [Change<'b>]) -> impl Iterator<Item = &'a [Change<'b>]> {
@@ -91,7 +94,7 @@ impl Entities {
         then: impl FnOnce(Vec<N>) -> T + Send,
     ) -> (Self, T) {
         let made = threads.map(shares.numbers(), |number| {
-            let changes = merged(shares, number);
+            let changes = merged(&shares.gather(number));
             let (mut rest, mut note, mut shards) = (&changes[..], begin(changes.len()), Vec::new());
             while let Some(last) = rest.get(CHANGES_AT_ONCE).or(rest.last()) {
                 let count = rest.partition_point(|it| it.id / SHARD_IDS <= last.id / SHARD_IDS);
@@ -134,27 +137,30 @@ impl Entities {
         let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
         let locks = self.lock(&ids);
-        let mut ahead = locks.iter().zip(changes).map(|((view, _), it)| prefetch_change(view, it));
-        ahead.by_ref().take(AHEAD).for_each(drop);
-        let (mut admitted, mut leaves) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
-        let mut parts = Vec::with_capacity(LEAVES_AT_ONCE);
-        for (at, ((view, id), change)) in locks.iter().zip(changes).enumerate() {
-            ahead.next();
+        let olds = locks.iter().map(|(view, id)| view.entity(place(id)));
+        let olds = Vec::from_iter(olds);
+        prefetch_starts(olds.iter().map(|old| old.record));
+        prefetch_starts(changes.iter().map(|change| change.record));
+        prefetch_starts(changes.iter().filter_map(|change| change.pages));
+        olds.iter().for_each(|old| old.pages.prefetch());
+        changes.iter().for_each(|change| _ = change.pages.map(Pages::prefetch));
+        for (at, (view, id)) in locks.iter().enumerate() {
             view.flat().prefetch_path(id, own_levels(changes, at));
-            let old = view.entity(place(id));
+        }
+        let mut ahead = olds.iter().zip(changes).map(|(old, new)| [old.record, new.record].map(prefetch));
+        ahead.by_ref().take(AHEAD).for_each(drop);
+        let mut admitted = Vec::with_capacity(changes.len());
+        let mut parts = Vec::with_capacity(changes.len());
+        for (&old, change) in olds.iter().zip(changes) {
+            ahead.next();
             let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
-            if admit(id, old, EntityRef { record, pages }) {
+            if admit(change.id, old, EntityRef { record, pages }) {
                 admitted.push(*change);
                 parts.push((record, pages.hash()));
             }
-            if parts.len() == LEAVES_AT_ONCE || at + 1 == changes.len() {
-                leaves.extend(entity_leaves(&parts));
-                parts.clear();
-            }
         }
-        drop(ahead);
         drop(locks);
-        let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, leaves));
+        let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, entity_leaves(&parts)));
         shards.map(|(own, (nodes, root))| self.next_shard(own[0].id, own, nodes, root)).collect()
     }
 
@@ -243,12 +249,4 @@ impl Entities {
 fn own_levels(changes: &[Change], at: usize) -> u8 {
     let Some(before) = at.checked_sub(1) else { return SHARD_LEVEL };
     SHARD_LEVEL.min((changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1)
-}
-
-fn prefetch_change(view: View, &Change { id, record, pages }: &Change) {
-    let flat = view.flat();
-    prefetch(record);
-    prefetch(flat.record(place(id)));
-    flat.pages(place(id)).prefetch();
-    pages.map(Pages::prefetch);
 }
