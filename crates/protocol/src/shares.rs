@@ -50,6 +50,10 @@ impl<T: Clone + Send> Shares<T> {
         Vec::from_iter((0..self.count).filter(|&at| self.parts(at).any(|it| !it.is_empty())))
     }
 
+    pub fn length(&self, number: usize) -> usize {
+        self.parts(number).map(<[T]>::len).sum()
+    }
+
     /// One share's items, in the order of the lists.
     pub fn gather(&self, number: usize) -> Vec<T> {
         Vec::from_iter(self.parts(number)).concat()

@@ -175,6 +175,7 @@ pub(crate) fn follow(
     threads: &Threads,
 ) -> (Scenes, SceneDeltas) {
     sights.extend(faded.into_iter().map(|it| it.without(changed)));
+    let sights = Arc::new(sights);
     let change_areas = || {
         let lists = Vec::from_iter(sights.iter().map(|sights| &sights.changes[..]));
         let count: usize = lists.iter().map(|list| list.len()).sum();
@@ -183,15 +184,19 @@ pub(crate) fn follow(
         for round in 0..round_count {
             let own = |list: usize, seen: &Seen| {
                 let is_own = usize::from(seen.leaf) & (round_count - 1) == round;
-                is_own.then(|| sights[list].change(seen))
+                is_own.then(|| (list as u32, seen.clone()))
             };
             let length = SHARE_CHANGES * round_count;
             let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
-            let next = threads.map(shares.numbers(), |number| {
-                let mut changes = shares.gather(number);
-                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+            let (numbers, tree, sights) = (shares.numbers(), scenes.tree.clone(), sights.clone());
+            let sizes = Vec::from_iter(numbers.iter().map(|&number| shares.length(number)));
+            let next = threads.map_repeating(&sizes, move |at| {
+                let mut seen = shares.gather(numbers[at]);
+                seen.sort_unstable_by_key(|(_, it)| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let changes = seen.iter().map(|(list, seen)| sights[*list as usize].change(seen));
+                let changes = Vec::from_iter(changes);
                 let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
+                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(&tree, it)))
             });
             changed.reserve(next.iter().flatten().map(Vec::len).sum());
             next.into_iter().flatten().for_each(|some| changed.extend(some));
@@ -206,9 +211,9 @@ pub(crate) fn follow(
 }
 
 /// Takes the sorted changes of each of some areas.
-fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
+fn next_scenes(tree: &Tree<Scene>, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
     let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
-    let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+    let olds = tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
     let olds = Vec::from_iter(olds);
     prefetch_starts(olds.iter().copied());
     olds.iter().copied().for_each(prefetch);

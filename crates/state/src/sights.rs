@@ -20,7 +20,7 @@ pub(crate) struct Sights {
 pub(crate) struct Seen {
     /// Of the area.
     pub leaf: u16,
-    key: SightKey,
+    pub key: SightKey,
     start: u32,
     length: u8,
 }

@@ -6,6 +6,8 @@
 //! others stay awake through a large tick if they have lately been slow to wake. `journal/barriers.md`
 //! has the measurements.
 
+mod repeating;
+
 use parking_lot::Mutex;
 use rayon::{ThreadPool, Yield, slice::ParallelSliceMut};
 use std::{
