@@ -3,6 +3,7 @@
 //! The ids are cut into shards. The small tree above them is copied where it changes. A shard
 //! changes in place, and keeps what it replaced for as long as an older value needs it (`version`).
 
+mod contents;
 mod flat;
 mod patch;
 #[cfg(test)]
@@ -10,11 +11,12 @@ mod tests;
 mod update;
 mod version;
 
+pub(crate) use contents::Contents;
 pub(crate) use patch::Span;
 pub(crate) use update::Change;
 
 use crate::{
-    cache::{BATCH, prefetch},
+    cache::{BATCH, prefetch, prefetch_starts},
     entity::{Entity, EntityRef},
     pages::Pages,
     tree::Tree,
@@ -87,8 +89,11 @@ impl Entities {
     /// Lends each one's record in turn. The waits for memory overlap, so give it a few dozen.
     pub fn records_of(&self, ids: &[EntityId], mut visit: impl FnMut(EntityId, &[u8])) {
         let locks = self.lock(ids);
-        locks.iter().for_each(|(view, id)| prefetch(view.flat().record(place(id))));
-        locks.iter().for_each(|(view, id)| visit(id, view.record(place(id))));
+        let mut records = Vec::with_capacity(ids.len());
+        locks.iter().for_each(|(view, id)| records.push(view.record(place(id))));
+        prefetch_starts(records.iter().copied());
+        records.iter().copied().for_each(prefetch);
+        ids.iter().zip(records).for_each(|(&id, record)| visit(id, record));
     }
 
     /// Locks the shards of all these ids, and asks for their slots.
@@ -189,13 +194,14 @@ impl Entities {
             }
             let (old, new) = (old.lock(), new.lock());
             let (old, new) = (old.view(), new.view());
-            let places = old.places_apart(new, place(ids.start)..place(ids.end - 1) + 1);
+            let places = old.places_apart(new, place(ids.start)..place(ids.end - 1) + 1, true);
             let ids = places.iter().map(|&it| ids.start / SHARD_IDS * SHARD_IDS + u32::from(it));
             let pairs = ids.zip(old.entities(&places).into_iter().zip(new.entities(&places)));
             let unshared = pairs.filter(|(_, (old, new))| {
                 !std::ptr::eq(old.record, new.record) || !old.pages.is_shared_with(new.pages)
             });
             for batch in Vec::from_iter(unshared).chunks(BATCH) {
+                prefetch_starts(batch.iter().flat_map(|(_, (old, new))| [old.record, new.record]));
                 batch.iter().for_each(|(_, (old, new))| _ = [old.record, new.record].map(prefetch));
                 let paged =
                     batch.iter().filter(|(_, (old, new))| !old.pages.is_shared_with(new.pages));

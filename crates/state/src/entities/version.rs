@@ -33,6 +33,8 @@ struct Shard {
 struct Link {
     /// Whether its [`Version`] still exists.
     is_held: bool,
+    /// Whether only its records and pages will ever be read. No other version is a patch on such a one.
+    lacks_hashes: bool,
     /// The neighbour, and the patch on it. The head has none, nor has a link that is free.
     step: Option<(usize, Box<Patch>)>,
 }
@@ -45,7 +47,7 @@ impl Default for Version {
 
 impl Version {
     fn alone(flat: Flat) -> Self {
-        let shard = Shard { flat, head: 0, links: vec![Link { is_held: true, step: None }] };
+        let shard = Shard { flat, head: 0, links: vec![Link { is_held: true, ..Link::default() }] };
         Self { shard: Arc::new(RwLock::new(shard)), number: 0 }
     }
 
@@ -83,14 +85,16 @@ impl Version {
         }
         shard.move_head(self.number);
         let undo = shard.flat.replace(records, pages, hashes);
-        let free = shard.links.iter().position(|link| !link.is_held && link.step.is_none());
-        shard.head = free.unwrap_or_else(|| {
-            shard.links.push(Link::default());
-            shard.links.len() - 1
-        });
-        shard.links[shard.head].is_held = true;
+        shard.head = shard.add(Link { is_held: true, ..Link::default() });
         shard.links[self.number].step = Some((shard.head, Box::new(undo)));
         Self { shard: self.shard.clone(), number: shard.head }
+    }
+
+    /// A version with the same records and pages, whose hashes mean nothing. Do not make another from it.
+    pub fn without_hashes(&self) -> Self {
+        let step = Some((self.number, Box::default()));
+        let number = self.shard.write().add(Link { is_held: true, lacks_hashes: true, step });
+        Self { shard: self.shard.clone(), number }
     }
 }
 
@@ -113,6 +117,16 @@ impl Shard {
     fn view(&self, number: usize) -> View<'_> {
         let first = if number == self.head { None } else { self.links[number].step.as_ref() };
         View { shard: self, first }
+    }
+
+    fn add(&mut self, link: Link) -> usize {
+        let free = self.links.iter().position(|link| !link.is_held && link.step.is_none());
+        let number = free.unwrap_or_else(|| {
+            self.links.push(Link::default());
+            self.links.len() - 1
+        });
+        self.links[number] = link;
+        number
     }
 
     fn neighbour(&self, number: usize) -> Option<usize> {
@@ -145,9 +159,9 @@ impl Shard {
             self.move_head(dependant?);
         }
         let (neighbour, mut patch) = self.links[number].step.take().expect("it is not the head");
-        if let Some(step) = dependant.and_then(|dependant| self.links[dependant].step.as_mut()) {
+        if let Some(Link { step: Some(step), lacks_hashes, .. }) = dependant.map(|it| &mut self.links[it]) {
             step.0 = neighbour;
-            step.1.absorb(&mut patch);
+            step.1.absorb(&mut patch, !*lacks_hashes);
         }
         Some(patch)
     }
@@ -204,9 +218,18 @@ impl<'a> View<'a> {
         family
     }
 
+    /// Appends the [`Self::family`] of each parent, in a loop whose waits for memory overlap.
+    pub fn add_families(self, level: u8, parents: &[u32], families: &mut Vec<[Hash; 4]>) {
+        let (firsts, start) = (parents.iter().map(|it| node_key(level, 4 * it)), families.len());
+        families.extend(firsts.clone().map(|first| self.shard.flat.family(first)));
+        if self.first.is_some() {
+            firsts.zip(&mut families[start..]).for_each(|(first, it)| self.patch_family(first, it));
+        }
+    }
+
     /// Turns the flat copy's family, which begins with the node `first`, into this version's.
     #[inline(always)]
-    pub fn patch_family(self, first: u16, family: &mut [Hash; 4]) {
+    fn patch_family(self, first: u16, family: &mut [Hash; 4]) {
         let mut is_patched = [false; 4];
         for patch in self.patches() {
             for (key, hash) in patch.hashes.range(first..first + 4) {
@@ -217,8 +240,8 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Those of the places at which the two may differ, rising.
-    pub fn places_apart(self, other: Self, places: Range<u16>) -> Vec<u16> {
+    /// Those of the places at which the two may differ in their pages, or in records if those count, rising.
+    pub fn places_apart(self, other: Self, places: Range<u16>, records_count: bool) -> Vec<u16> {
         if !std::ptr::eq(self.shard, other.shard) {
             let end = self.flat().end().max(other.flat().end());
             return Vec::from_iter(places.start..places.end.min(end));
@@ -230,7 +253,8 @@ impl<'a> View<'a> {
         }
         let mut is_apart = [0_u64; SHARD_IDS as usize / 64];
         for Patch { records, pages, .. } in own.into_iter().chain(theirs) {
-            for place in records.places(places.clone()).chain(pages.keys(places.clone())) {
+            let of_records = records.places(if records_count { places.clone() } else { 0..0 });
+            for place in of_records.chain(pages.keys(places.clone())) {
                 is_apart[usize::from(place / 64)] |= 1 << (place % 64);
             }
         }
@@ -255,15 +279,27 @@ impl<'a> View<'a> {
         let plain = |&place| EntityRef { record: flat.record(place), pages: flat.pages(place) };
         let mut entities = Vec::from_iter(places.iter().map(plain));
         for patch in Vec::from_iter(self.patches()).into_iter().rev() {
+            let mut at = 0;
             for (place, record) in patch.records.range(first..last + 1) {
-                places.binary_search(&place).iter().for_each(|&at| entities[at].record = record);
+                if advance(places, &mut at, place) {
+                    entities[at].record = record;
+                }
             }
+            at = 0;
             for (place, pages) in patch.pages.range(first..last + 1) {
-                places.binary_search(&place).iter().for_each(|&at| entities[at].pages = pages);
+                if advance(places, &mut at, place) {
+                    entities[at].pages = pages;
+                }
             }
         }
         entities
     }
+}
+
+/// Moves `at` on to the first of the rising `places` that is not below `place`, and says if that is it.
+fn advance(places: &[u16], at: &mut usize, place: u16) -> bool {
+    *at += places[*at..].iter().take_while(|&&it| it < place).count();
+    places.get(*at) == Some(&place)
 }
 
 #[cfg(test)]
