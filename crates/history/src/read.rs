@@ -23,12 +23,15 @@ pub(crate) struct Unpacked {
     frames: Mutex<Cache<Bytes>>,
     /// Requests for a tick's pieces come together, and only the first must unpack it.
     turns: Turns<Tick, 1>,
+    /// Requests for a pack's ticks come together too, and only the first must read its tables.
+    tables_turns: Turns<Span, 1>,
 }
 
 impl Default for Unpacked {
     fn default() -> Self {
         let (tables, frames) = (Cache::new(TABLES_CACHE_BYTES), Cache::new(FRAMES_CACHE_BYTES));
-        Self { tables: Mutex::new(tables), frames: Mutex::new(frames), turns: Turns::default() }
+        let (turns, tables_turns) = Default::default();
+        Self { tables: Mutex::new(tables), frames: Mutex::new(frames), turns, tables_turns }
     }
 }
 
@@ -272,8 +275,10 @@ impl Shared {
         if let Some(frame) = cached {
             return Some(Ok((stretch.cut(&frame), 0)));
         }
+        let tables_turn = self.unpacked.tables_turns.take(span).await;
         let cached = self.unpacked.tables.lock().get(span.first).filter(|it| it.0 == span);
         let is_cached = cached.is_some();
+        let _tables_turn = tables_turn.filter(|_| !is_cached);
         let read = async move {
             let tables = if is_cached { Bytes::new() } else { archive.read_tables(span).await? };
             Ok((tables, archive.read_entries(span, stretch).await?))
