@@ -271,7 +271,7 @@ impl Unpacker {
                     (u64::from(low & 0x7f) | u64::from(*high) << 7, rest)
                 }
                 _ => {
-                    let mut rest = Copying(*packed);
+                    let mut rest = Copying(packed);
                     (UInt::<u64>::read(&mut rest).ok()?.0, rest.0)
                 }
             };
