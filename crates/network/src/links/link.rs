@@ -32,10 +32,6 @@ pub const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 pub const PAYLOAD_BYTES_MIN: usize = DATAGRAM_BYTES - 64;
 /// In one call of the kernel, which takes up to 64 kB.
 pub const DATAGRAMS_AT_ONCE: usize = 48;
-/// QUIC's pace lets ten datagrams leave at a time, and each ten cost a waking, a call of the kernel and an
-/// acknowledgement. So on a path without congestion a batch's first call is a full one, at most once in this time.
-const BURST_EVERY: Duration = Duration::from_millis(40);
-const PACED_BYTES: usize = 10 * PAYLOAD_BYTES_MIN;
 /// Of IPv6 and UDP.
 const HEADER_BYTES: usize = 48;
 
@@ -85,7 +81,6 @@ pub struct Link {
     greeting: Option<(Vec<u8>, Instant)>,
     /// When QUIC last gave a datagram.
     sent_at: Instant,
-    burst_at: Instant,
     /// By class. Empty until the handshake has ended.
     streams: Vec<(Writer, Reader)>,
     /// Upper estimates of what QUIC has taken and not yet sent: all of it, and all but the asks.
@@ -122,7 +117,6 @@ impl Link {
             acknowledged: (0, now),
             greeting: None,
             sent_at: now,
-            burst_at: now,
             streams: Vec::new(),
             unsent_bytes: 0,
             unsent_live_bytes: 0,
@@ -312,18 +306,9 @@ impl Link {
     }
 
     fn poll_transmit(&mut self, buffer: &mut Vec<u8>, now: Instant) -> Option<Transmit> {
-        let may_burst = self.unsent_live_bytes > PACED_BYTES
-            && self.unsent_live_bytes == self.unsent_bytes
-            && now >= self.burst_at + BURST_EVERY
-            && window::is_resting(&self.connection, now);
-        let mut transmit = if may_burst {
-            self.burst_at = now;
-            window::poll_beyond(&mut self.connection, DATAGRAMS_AT_ONCE, buffer, now)
-        } else {
-            self.connection.poll_transmit(now, DATAGRAMS_AT_ONCE, buffer)
-        };
+        let mut transmit = self.connection.poll_transmit(now, DATAGRAMS_AT_ONCE, buffer);
         if transmit.is_none() && now >= self.overdue_at() {
-            transmit = window::poll_beyond(&mut self.connection, 1, buffer, now);
+            transmit = window::poll_beyond(&mut self.connection, buffer, now);
         }
         transmit.inspect(|_| self.sent_at = now)
     }

@@ -83,7 +83,6 @@ impl ControllerFactory for Windows {
             former_bytes: 0.0,
             has_returned: false,
             round_trip: Duration::ZERO,
-            flying_bytes: 0,
             is_lifted: Arc::default(),
             is_firm: Arc::default(),
         })
@@ -92,10 +91,6 @@ impl ControllerFactory for Windows {
 
 fn floor_bytes(least: Duration) -> f64 {
     FLOOR_BYTES_MIN.max(FLOOR_BYTES_PER_S * least.as_secs_f64())
-}
-
-fn resting_bytes(least: Duration) -> f64 {
-    RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64())
 }
 
 fn copy_of(connection: &Connection) -> Box<Window> {
@@ -119,26 +114,15 @@ pub fn make_firm(controller: Box<dyn Controller>) {
     window.is_firm.store(true, Relaxed);
 }
 
-/// Whether the window is wide open and mostly unused, and the path has shown no congestion lately.
-pub fn is_resting(connection: &Connection, now: Instant) -> bool {
-    let window = copy_of(connection);
-    let least = window.least[0].min(window.least[1]);
-    window.is_calm(now)
-        && window.narrowed_at.is_none()
-        && window.bytes >= resting_bytes(least).max(2.0 * window.flying_bytes as f64)
-        && window.round_trip.saturating_sub(least) <= QUEUE_MAX
-}
-
-/// So many datagrams, even if the window is full or QUIC's pace would hold them back.
+/// One datagram, even if the window is full.
 pub fn poll_beyond(
     connection: &mut Connection,
-    count: usize,
     buffer: &mut Vec<u8>,
     now: Instant,
 ) -> Option<Transmit> {
     let window = copy_of(connection);
     window.is_lifted.store(true, Relaxed);
-    let transmit = connection.poll_transmit(now, count, buffer);
+    let transmit = connection.poll_transmit(now, 1, buffer);
     window.is_lifted.store(false, Relaxed);
     transmit
 }
@@ -163,8 +147,6 @@ struct Window {
     has_returned: bool,
     /// The smoothed one or the last, whichever is longer.
     round_trip: Duration,
-    /// At most so many are neither acknowledged nor lost.
-    flying_bytes: u64,
     /// Shared, since QUIC hands out only copies of its controller.
     is_lifted: Arc<AtomicBool>,
     is_firm: Arc<AtomicBool>,
@@ -225,10 +207,6 @@ impl Window {
         self.shrunk_at.is_none_or(|at| sent >= at)
     }
 
-    fn is_calm(&self, now: Instant) -> bool {
-        self.shrunk_at.is_none_or(|at| now >= at + CALM_TIME)
-    }
-
     /// One choked round may be another's burst. After a second, the path counts as narrow, and the
     /// part of the window that was not in use goes at once.
     fn note_choking(&mut self, round: &Round, least: Duration, now: Instant) {
@@ -257,9 +235,10 @@ impl Window {
         }
         self.least[0] = self.least[0].min(round.quickest);
         let least = self.least[0].min(self.least[1]);
-        let resting = resting_bytes(least);
+        let resting = RESTING_BYTES_MIN.max(RESTING_BYTES_PER_S * least.as_secs_f64());
         let is_clear = round.quickest <= least + QUEUE_WITH_LOSS_MAX;
-        if is_clear && self.is_calm(now) && self.narrowed_at.is_none() {
+        let is_calm = self.shrunk_at.is_none_or(|at| now >= at + CALM_TIME);
+        if is_clear && is_calm && self.narrowed_at.is_none() {
             self.former_bytes = self.former_bytes.max(self.bytes).min(resting);
             self.has_returned = false;
         }
@@ -311,12 +290,7 @@ impl Controller for Window {
         }
     }
 
-    fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
-        self.flying_bytes += bytes;
-    }
-
-    fn on_end_acks(&mut self, now: Instant, flying_bytes: u64, _: bool, _: Option<u64>) {
-        self.flying_bytes = flying_bytes;
+    fn on_end_acks(&mut self, now: Instant, _: u64, _: bool, _: Option<u64>) {
         if self.round.is_over {
             self.end_round(now);
         }

@@ -3,7 +3,7 @@
 use crate::*;
 use hollowmere_network::{MESSAGE_BYTES_MAX, envelope};
 use hollowmere_protocol::{Epoch, Tick};
-use hollowmere_testing::{net::Fate, path::Bottleneck};
+use hollowmere_testing::path::Bottleneck;
 use std::collections::VecDeque;
 
 const TICKS: u32 = 100;
@@ -246,28 +246,4 @@ fn a_busy_lane_has_no_backlog_six_seconds_after_a_deep_queue() {
         net.links(0).backlogs().iter().map(|it| it.2.bytes).sum::<usize>()
     });
     assert!(waiting[0] > 1_000_000 && waiting[5] == 0, "{waiting:?}");
-}
-
-#[test]
-fn a_batch_leaves_at_once_and_is_acknowledged_once_unless_the_path_was_congested() {
-    let acknowledgements = |net: &mut Net| {
-        let before = net.sent[&(1, 0)].0;
-        for _ in 0..10 {
-            net.send(0, To::All, Channel::Batches, vec![1; 50_000]);
-            net.run_ms(200);
-        }
-        net.heard.clear();
-        net.sent[&(1, 0)].0 - before
-    };
-    let (mut net, _) = pair(hops_of(100), 1);
-    net.play(150, 1, |_| {});
-    let count = acknowledgements(&mut net);
-    assert!(count <= 12, "{count}");
-    let mut losses = [true, false, false].into_iter().cycle();
-    net.meddle =
-        Box::new(move |_| if losses.next() == Some(true) { Fate::Lost } else { Fate::Arrives });
-    net.play(3, 4, |_| {});
-    net.meddle = Box::new(|_| Fate::Arrives);
-    let count = acknowledgements(&mut net);
-    assert!(count >= 30, "{count}");
 }
