@@ -7,7 +7,8 @@
 //!
 //! A sender that has nothing queued is forgotten once its siblings have been served as much.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use foldhash::HashMap;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Costs and weights that round up to the same multiple of `GRAIN` tie, and the earlier arrival wins.
 pub struct Fair<T, const GRAIN: u64 = 1> {
@@ -28,7 +29,7 @@ struct Node<T, const GRAIN: u64> {
     cost_max: u64,
     /// Breaks ties, which a key must not do, since a sender can choose it.
     arrival: Arrival,
-    children: BTreeMap<u64, Box<Self>>,
+    children: HashMap<u64, Box<Self>>,
     /// By how far each child will have been served after its next item.
     by_turn: BTreeSet<Rank<Service>>,
     by_weight: BTreeSet<Rank<u64>>,
@@ -149,6 +150,16 @@ impl<T, const GRAIN: u64> Fair<T, GRAIN> {
     }
 }
 
+/// Most changes leave a child's place in one of the two orders as it was.
+fn replace<K: Ord>(order: &mut BTreeSet<K>, old: Option<K>, new: Option<K>) {
+    if old != new {
+        if let Some(old) = old {
+            order.remove(&old);
+        }
+        order.extend(new);
+    }
+}
+
 impl<T> Lone<T> {
     fn path(&self) -> &[u64] {
         &self.keys[..self.key_count]
@@ -163,7 +174,7 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
             clock: 0,
             cost_max: 0,
             arrival,
-            children: BTreeMap::new(),
+            children: HashMap::default(),
             by_turn: BTreeSet::new(),
             by_weight: BTreeSet::new(),
             ahead: BTreeSet::new(),
@@ -247,19 +258,17 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
     /// Every change to a child goes through here, which keeps the weight and both orders true.
     fn change<R>(&mut self, key: u64, change: impl FnOnce(&mut Self) -> R) -> R {
         let child = self.children.get_mut(&key).expect("the caller found or made this child");
-        if let Some((turn, weight)) = child.ranks(key) {
-            self.by_turn.remove(&turn);
-            self.by_weight.remove(&weight);
-        } else {
-            self.ahead.remove(&(child.served, key));
-        }
+        let (served, (turn, weight)) = (child.served, child.ranks(key).unzip());
         self.weight -= child.weight;
         let result = change(child);
         self.weight += child.weight;
-        if let Some((turn, weight)) = child.ranks(key) {
-            self.by_turn.insert(turn);
-            self.by_weight.insert(weight);
-        } else {
+        let (new_turn, new_weight) = child.ranks(key).unzip();
+        replace(&mut self.by_turn, turn, new_turn);
+        replace(&mut self.by_weight, weight, new_weight);
+        if turn.is_none() {
+            self.ahead.remove(&(served, key));
+        }
+        if new_turn.is_none() {
             self.ahead.insert((child.served, key));
         }
         while let Some(&(served, key)) = self.ahead.first()
@@ -282,6 +291,7 @@ impl<T, const GRAIN: u64> Node<T, GRAIN> {
 mod tests {
     use super::*;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use std::collections::BTreeMap;
 
     fn count(items: impl Iterator<Item = Option<char>>, of: &str) -> Vec<usize> {
         let items: Vec<_> = items.flatten().collect();
