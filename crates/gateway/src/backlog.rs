@@ -2,6 +2,7 @@
 //!
 //! While there is room for all of them their order does not matter, and they wait in a plain queue.
 //! Once there is not, all move into a [`Fair`] one before any is served, so coming first wins nothing.
+//! They move many at a time, since that queue's nodes are then in the processor's cache.
 //!
 //! A queue that empties now and then holds a burst, and an action may wait in it for a tick and a
 //! half. One that stays filled **stands**: more comes than the lane takes, and waiting would only
@@ -36,7 +37,7 @@ pub trait Waiting {
     fn turn_away(self);
 }
 
-/// One of the two queues is always empty. Each item comes with the time of its arrival.
+/// All in the fair queue came before all in the plain one. Each item comes with the time of its arrival.
 pub struct Backlog<T> {
     tick_length: Duration,
     plain: VecDeque<(Instant, T)>,
@@ -84,7 +85,7 @@ impl<T: Waiting> Backlog<T> {
         self.plain_work += item.work();
         self.plain.push_back((now, item));
         let work_max = self.work_max(now);
-        if !self.fair.is_empty() || self.plain.len() > PLAIN_MAX || self.plain_work > work_max {
+        if self.plain.len() > PLAIN_MAX || self.work() > work_max {
             self.make_fair();
         }
         // Or room would be made by turning fresh items away, and then the stale ones would go too.
@@ -102,7 +103,9 @@ impl<T: Waiting> Backlog<T> {
             (self.rooms, self.span_ends_at) = ([0, self.rooms[0]], now + self.tick_length);
         }
         self.rooms[0] = self.rooms[0].max(room.min(WORK_MAX));
-        if self.plain_work > room || self.plain.len() > count {
+        let count_max =
+            self.plain.len() + if self.fair.is_empty() { 0 } else { self.arrivals.len() };
+        if self.work() > room || count_max > count {
             self.make_fair();
         }
         self.drop_stale(now);
@@ -111,12 +114,12 @@ impl<T: Waiting> Backlog<T> {
 
     /// The item whose turn it is, if it fits into `room`.
     pub fn pop(&mut self, room: u64) -> Option<T> {
-        if let Some((_, item)) = self.plain.pop_front_if(|(_, item)| item.work() <= room) {
-            self.plain_work -= item.work();
-            return Some(item);
+        if let Some(work) = self.fair.next_cost() {
+            return (work <= room).then(|| self.fair.pop())?.map(|(_, item)| item);
         }
-        self.fair.next_cost().filter(|&work| work <= room)?;
-        self.fair.pop().map(|(_, item)| item)
+        let (_, item) = self.plain.pop_front_if(|(_, item)| item.work() <= room)?;
+        self.plain_work -= item.work();
+        Some(item)
     }
 
     fn drop_stale(&mut self, now: Instant) {
@@ -157,5 +160,46 @@ impl<T: Waiting> Backlog<T> {
             self.arrivals.push_back((came_at, path));
             self.fair.push_ranked(&path, rank, item.work(), (came_at, item));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A sender, and the item's number.
+    impl Waiting for (u64, u64) {
+        fn path(&self) -> [u64; 4] {
+            [self.0; 4]
+        }
+
+        fn served_at(&self) -> Instant {
+            Instant::default()
+        }
+
+        fn work(&self) -> u64 {
+            GRAIN
+        }
+
+        fn turn_away(self) {
+            panic!("{self:?} was turned away");
+        }
+    }
+
+    fn serve(backlog: &mut Backlog<(u64, u64)>, count: usize) -> Vec<(u64, u64)> {
+        backlog.open(count as u64 * GRAIN, usize::MAX, Instant::default());
+        std::iter::from_fn(|| backlog.pop(GRAIN)).take(count).collect()
+    }
+
+    #[test]
+    fn what_comes_behind_a_fair_queue_has_its_share_and_passes_nothing_of_its_own_sender() {
+        let (mut backlog, now) = (Backlog::new(Duration::from_millis(600)), Instant::default());
+        (0..6).for_each(|number| backlog.push((1, number), now));
+        assert_eq!(serve(&mut backlog, 1), [(1, 0)]);
+        backlog.push((2, 0), now);
+        assert!(serve(&mut backlog, 2).contains(&(2, 0)));
+        backlog.push((1, 6), now);
+        assert_eq!(serve(&mut backlog, 9), [2, 3, 4, 5, 6].map(|number| (1, number)));
+        assert_eq!(backlog.work(), 0);
     }
 }
