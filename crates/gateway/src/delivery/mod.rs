@@ -73,7 +73,6 @@ pub struct Delivery {
     scheduler: Mutex<Scheduler<Arc<Stream>, Holder>>,
     /// By the last round that has ended.
     is_link_full: AtomicBool,
-    was_paced: AtomicBool,
     has_work: Arc<Notify>,
     round_ended: Notify,
 }
@@ -114,7 +113,6 @@ impl Delivery {
             scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
                 .into(),
             is_link_full: false.into(),
-            was_paced: false.into(),
             has_work: Arc::clone(&has_work),
             round_ended: Notify::new(),
             feed: feed.clone(),

@@ -16,8 +16,6 @@ use std::{
 
 /// Waking another worker for fewer would cost more than it saves.
 const STREAMS_PER_WORKER_MIN: usize = 256;
-/// While the link sets the pace, more workers would only take turns to wake. The second is for when the first has no core.
-const PACED_WORKERS: usize = 2;
 /// A heartbeat says that the witness lives, so after a longer [silence](crate::Feed::silence) it waits for the witness's
 /// next word. A relay asks for one ten times a second, and clients give a heartbeat 500 ms.
 const SILENCE_MAX: Duration = Duration::from_millis(200);
@@ -72,8 +70,7 @@ impl Delivery {
                 }
                 (announced, begin_at, planned) = (newest, now + heartbeat, None);
                 let streams = self.begin_round(new_tick, &*recent);
-                let wanted = if self.was_paced.load(Relaxed) { PACED_WORKERS } else { workers };
-                for _ in 0..streams.div_ceil(STREAMS_PER_WORKER_MIN).min(wanted).min(workers) {
+                for _ in 0..streams.div_ceil(STREAMS_PER_WORKER_MIN).min(workers) {
                     self.has_work.notify_one();
                 }
                 each_round();
@@ -127,7 +124,6 @@ impl Delivery {
         self.is_link_full.store(is_link_full, Relaxed);
         self.counters.sent_away.fetch_add(self.places.handle_round(pace, took), Relaxed);
         if let Some(mut delivered) = delivered {
-            self.was_paced.store(pace.has_waited, Relaxed);
             self.scheduler.lock().note_round(delivered.bytes, tick_length);
             self.counters.delivery_us.store(took.as_micros() as u64, Relaxed);
             delivered.took += self.lag.lock().take(self.clock.now());
@@ -144,21 +140,14 @@ impl Delivery {
     }
 
     /// Does whatever the scheduler has next. Run one for each thread. Never returns.
-    ///
-    /// A worker that has long had nothing to wait for calls another.
     pub async fn work(&self) {
-        let (mut streams, mut has_waited) = (0, false);
+        let mut streams = 0;
         loop {
-            let step = self.step().or_else(|wait| self.step_for_spectators(wait));
-            has_waited |= matches!(step, Err(Some(_)));
-            match step {
+            match self.step().or_else(|wait| self.step_for_spectators(wait)) {
                 Ok(served) => {
                     streams += served;
                     let is_long = streams >= STREAMS_PER_WORKER_MIN;
                     streams %= STREAMS_PER_WORKER_MIN;
-                    if is_long && !std::mem::take(&mut has_waited) {
-                        self.has_work.notify_one();
-                    }
                     if let Some(rest) = self.clock.rest(is_long) {
                         rest.await;
                     }
