@@ -17,6 +17,7 @@ use std::{
     io::{self, IoSlice},
     net::Shutdown,
     ops::Range,
+    os::fd::AsRawFd,
     sync::Arc,
     time::Duration,
 };
@@ -161,6 +162,10 @@ impl Wire for SocketWire {
 
     fn is_lossy(&mut self) -> bool {
         self.losses.is_lossy(|| count_resent((*self.writer).as_ref()))
+    }
+
+    fn warm(&self) {
+        std::hint::black_box((*self.writer).as_ref().as_raw_fd());
     }
 }
 

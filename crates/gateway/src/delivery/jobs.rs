@@ -5,6 +5,7 @@ use super::{
     round::Visited,
     scheduler::{Class, Job, Turn},
     stream::{State, Stop, Stream},
+    warming::{self, warm},
 };
 use crate::{Frame, Pace, Ticks, broadcast::Snapshot, limits::UPDATE_BYTES};
 use hollowmere_host::time::Instant;
@@ -61,10 +62,16 @@ impl Delivery {
     fn visit_some(&self, began: Instant, streams: Vec<Arc<Stream>>, pen: &mut Pen) -> usize {
         let (mut visited, mut updates) = (Visited::default(), 0);
         let (count, mut streams) = (streams.len(), streams.into_iter());
-        while pen.written < pen.limit as u64 / PIECES_AT_ONCE
-            && let Some(stream) = streams.next()
-        {
+        let (piece_bytes, mut warm_count) = (pen.limit as u64 / PIECES_AT_ONCE, 0);
+        while pen.written < piece_bytes && streams.len() > 0 {
+            if warm_count == 0 {
+                let likely = (piece_bytes - pen.written).div_ceil(UPDATE_BYTES) as usize;
+                warm_count = likely.min(warming::STREAMS_MAX).min(streams.len());
+                warm(&streams.as_slice()[..warm_count], &pen.ticks);
+            }
+            let stream = streams.next().expect("one is left");
             updates += self.visit(&stream, &mut visited, pen);
+            warm_count -= 1;
         }
         self.counters.updates.fetch_add(updates, Relaxed);
         self.spend(pen.written, pen.now);

@@ -27,6 +27,7 @@ mod round;
 mod scheduler;
 mod stream;
 mod tasks;
+mod warming;
 
 pub use outbox::Wire;
 pub(crate) use stream::{Errand, News, Stream};

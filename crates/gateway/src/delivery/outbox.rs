@@ -12,6 +12,9 @@ pub trait Wire: Send {
     fn is_lossy(&mut self) -> bool {
         false
     }
+
+    /// Reads the memory that a write will need, and does nothing else.
+    fn warm(&self) {}
 }
 
 /// A player is not listened to while so many bytes of replies wait behind an update.
@@ -39,6 +42,10 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.unsent.is_none()
+    }
+
+    pub fn warm(&self) {
+        self.wire.iter().for_each(|wire| wire.warm());
     }
 
     pub fn is_blocked(&self) -> bool {

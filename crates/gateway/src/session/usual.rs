@@ -3,7 +3,28 @@
 
 use super::Session;
 use crate::{Changes, Proofs, Ticks, broadcast::Snapshot, frame::Frame};
-use hollowmere_protocol::{CrowdFilter, CrowdSize, Scene, area_of, packed};
+use hollowmere_protocol::{Area, CrowdFilter, CrowdSize, Scene, Tick, area_of, packed};
+use std::hint::black_box;
+
+/// The surroundings of the last usual update, which are the same for many ticks.
+#[derive(Clone, Copy)]
+pub(super) struct Around {
+    centre: Area,
+    areas: [Area; 9],
+    count: u8,
+}
+
+impl Around {
+    fn of(centre: Area, areas_per_side: u32) -> Self {
+        let (all, mut areas) = (centre.surroundings(areas_per_side), [centre; 9]);
+        areas[..all.len()].copy_from_slice(&all);
+        Self { centre, areas, count: all.len() as u8 }
+    }
+
+    fn areas(&self) -> &[Area] {
+        &self.areas[..self.count.into()]
+    }
+}
 
 impl Session {
     /// Stands in for [`Self::poll`] and [`Self::pack`], if the next update is the usual one.
@@ -13,6 +34,16 @@ impl Session {
         }
         let due = self.due(&*ticks.recent).filter(|_| self.packing.base.is_some());
         due.and_then(|due| self.write_usual(frame, due, ticks)).is_some()
+    }
+
+    /// Reads what a usual update of this tick needs of the session, if that is next. Returns the areas that it would show.
+    pub(crate) fn warm(&self, tick: Tick) -> &[Area] {
+        let base = self.packing.base.as_ref().filter(|_| self.next == tick);
+        let Some((base, around)) = base.zip(self.around.as_ref()) else { return &[] };
+        let record = &base.record.record;
+        black_box((base.header.epoch, record.first().copied(), record.last().copied()));
+        black_box((self.meter, self.room_bytes, self.follow));
+        around.areas()
     }
 
     /// The next tick, if it is in memory and nothing has to be said before it.
@@ -45,7 +76,9 @@ impl Session {
             return None;
         }
 
-        let areas = centre.surroundings(params.areas_per_side);
+        self.around.take_if(|around| around.centre != centre);
+        let around = *self.around.get_or_insert_with(|| Around::of(centre, params.areas_per_side));
+        let areas = around.areas();
         let (mut leaves, mut deltas) = ([0; 9], [&[][..]; 9]);
         for (at, &area) in areas.iter().enumerate() {
             leaves[at] = area.leaf();
