@@ -18,6 +18,7 @@ use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance, seq::IteratorRandom};
 use super::{
     Link, Order, Output, Plan, newcomer_url,
     plan::rank,
+    purposes::Purposes,
     record::{Kind, Sent, Tag, View, What},
     society,
 };
@@ -82,6 +83,7 @@ pub struct Bot {
     is_behind: bool,
     witness: WitnessId,
     links: Vec<Link>,
+    purposes: Purposes,
     /// The newest epoch whose newcomer the client was told of.
     epoch: Epoch,
 }
@@ -127,6 +129,7 @@ impl Bot {
             is_behind: false,
             witness: 0,
             links: Vec::new(),
+            purposes: Purposes::default(),
             epoch: Epoch(0),
         }
     }
@@ -321,9 +324,18 @@ impl Bot {
     fn pass_on_commands(&mut self, out: &mut Output) {
         let own = |link: hollowmere_client::LinkId| Link { owner: self.number, number: link.0 };
         while let Some(command) = self.client.poll_command() {
+            let purpose = match &command {
+                Command::Connect { .. } => None,
+                Command::Send { link, frame } => self.purposes.handle_sent(*link, frame),
+                Command::Close { link } => self.purposes.handle_closed(*link),
+            };
+            if let Some(purpose) = purpose {
+                out.record(self.citizen, self.witness, What::Used { purpose: purpose.to_owned() });
+            }
             let order = match command {
                 Command::Connect { link, gateway } => {
                     self.links.push(own(link));
+                    self.purposes.handle_dialled(link, &self.client);
                     out.record(
                         self.citizen,
                         (gateway % FIRST_NEWCOMER) as WitnessId,

@@ -10,6 +10,7 @@ mod frames;
 mod hostile;
 mod observers;
 mod plan;
+mod purposes;
 pub mod record;
 mod society;
 mod sockets;

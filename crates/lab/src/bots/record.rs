@@ -91,6 +91,10 @@ pub enum What {
     Chose,
     /// An observer got this, checked or not.
     HeldHandover(Box<Handover>),
+    /// What a connection was opened for. One follows each [`Self::Dialled`].
+    Used {
+        purpose: String,
+    },
 }
 
 /// A bot's surroundings.

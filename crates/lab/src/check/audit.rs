@@ -172,6 +172,7 @@ impl<'a> Audit<'a> {
         }
         self.last_ms = at_ms;
         self.note_reading(citizen, &what, at_ms);
+        self.tally_gateway(citizen, witness, &what, at_ms);
         match what {
             what if SPECTATORS.contains(&citizen) => self.spectator(citizen, witness, at_ms, what),
             What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),
@@ -257,6 +258,7 @@ impl<'a> Audit<'a> {
                 let session = self.sessions.entry(citizen).or_default();
                 session.reconnections += u64::from(session.seen.is_some());
             }
+            What::Used { .. } => {}
             What::Chose => {
                 let session = self.sessions.entry(citizen).or_default();
                 if session.witness.replace(witness).is_some_and(|before| before != witness) {
@@ -265,6 +267,31 @@ impl<'a> Audit<'a> {
                 }
             }
         }
+    }
+
+    fn tally_gateway(&mut self, citizen: EntityId, gateway: WitnessId, what: &What, at_ms: u64) {
+        let (plan, is_spectator) = (self.plan, SPECTATORS.contains(&citizen));
+        let Some(phase) = plan.phase_at(at_ms) else { return };
+        let tally = self.tally(phase);
+        let (counts, name) = match what {
+            &What::Saw { tick, .. } => {
+                let own = tally.by_gateway.entry(gateway).or_default();
+                let ages =
+                    if is_spectator { &mut own.spectator_tick_ms } else { &mut own.player_tick_ms };
+                let age_ms = at_ms.saturating_sub(plan.founding.boundary_ms(tick));
+                return ages.add_coarsely(Some(age_ms));
+            }
+            What::Refused { reason } => {
+                (&mut tally.by_gateway.entry(gateway).or_default().refusals, reason)
+            }
+            What::Left { trouble } => {
+                (&mut tally.by_gateway.entry(gateway).or_default().failovers, trouble)
+            }
+            What::Used { purpose } => (&mut tally.connections_for, purpose),
+            _ => return,
+        };
+        let who = if is_spectator { "spectator: " } else { "" };
+        *counts.entry(format!("{who}{name}")).or_default() += 1;
     }
 
     fn note_reading(&mut self, citizen: EntityId, what: &What, at_ms: u64) {

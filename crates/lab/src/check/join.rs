@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
 use super::{
-    Excuse, Excuses, Findings, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
+    Excuse, Excuses, Findings, GatewayReport, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
     players::in_time, report::*,
 };
 use crate::{
@@ -371,6 +371,7 @@ impl Evidence<'_> {
             in_time_per_s: per_s(in_time(&tally.wait_ms)),
             in_time_percent: percent(in_time(&tally.wait_ms), scheduled.max(sent)),
             connections_per_s: per_s(tally.connections),
+            connections_for: tally.connections_for.clone(),
             changed_state_percent: percent(tally.changed_state, tally.certified),
             never_certified: tally.wait_ms.count_never(),
             hostile_sent: hostile
@@ -382,6 +383,7 @@ impl Evidence<'_> {
                 tally.by_witness.values().map(|it| it.wait_ms.clone()),
             ),
             legs: Legs::report(&tally.by_witness),
+            gateways: GatewayReport::all(tally, ticks().count() as u64),
             crowd_wait_ms: (&tally.crowd_wait_ms).into(),
             follower: self.plan.workload.follower.map(|_| FollowerReport {
                 actions: tally.follower_wait_ms.count(),

@@ -22,6 +22,10 @@ pub fn add_to(report: &mut Report, plan: &Plan, dir: &Path) -> Result<()> {
     }
     for (phase, at) in report.phases.iter_mut().zip(0..).filter(|_| !all.usage.is_empty()) {
         phase.relay = plan.span(at).map(|span| busiest(&all.usage, span));
+        for row in &mut phase.gateways {
+            let own = all.usage.iter().filter(|it| it.witness == usize::from(row.gateway));
+            row.relay = plan.span(at).map(|span| busiest(&Vec::from_iter(own.copied()), span));
+        }
     }
     report.relay_restarts = all.starts.iter().filter_map(|it| RelayRestart::of(it, plan)).collect();
     Ok(())

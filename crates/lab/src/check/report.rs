@@ -112,6 +112,9 @@ pub struct PhaseReport {
     pub in_time_percent: f64,
     /// Opened by honest bots during this phase, logins included.
     pub connections_per_s: f64,
+    /// How many were opened for each purpose. Spectators' are listed too.
+    #[serde(default)]
+    pub connections_for: BTreeMap<String, u64>,
     pub changed_state_percent: f64,
     pub never_certified: u64,
     pub hostile_sent: BTreeMap<String, u64>,
@@ -120,6 +123,8 @@ pub struct PhaseReport {
     pub worst_witness_wait_p99_ms: Option<u64>,
     #[serde(default)]
     pub legs: Vec<super::LegsReport>,
+    #[serde(default)]
+    pub gateways: Vec<super::GatewayReport>,
     pub crowd_wait_ms: Waits,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerReport>,

@@ -11,7 +11,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{EntityId, Handover, Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Excuses, Histogram, Legs};
+use super::{Excuses, GatewayTally, Histogram, Legs};
 use crate::bots::record::{Kind, View};
 
 #[derive(
@@ -162,6 +162,9 @@ pub struct PhaseTally {
     pub receipts: u64,
     /// Those that bots opened during this phase, for a login or for any other reason.
     pub connections: u64,
+    /// The same by purpose, and those of spectators.
+    pub connections_for: BTreeMap<String, u64>,
+    pub by_gateway: BTreeMap<WitnessId, GatewayTally>,
     pub wait_ms: Histogram,
     pub crowd_wait_ms: Histogram,
     /// With a follower: the waits of its bots, and of the witnesses' bots.
@@ -252,6 +255,8 @@ impl PhaseTally {
         self.changed_state += other.changed_state;
         self.receipts += other.receipts;
         self.connections += other.connections;
+        merge(&mut self.connections_for, other.connections_for, |all, more| *all += more);
+        merge(&mut self.by_gateway, other.by_gateway, GatewayTally::merge);
         self.wait_ms.merge(&other.wait_ms);
         self.crowd_wait_ms.merge(&other.crowd_wait_ms);
         self.follower_wait_ms.merge(&other.follower_wait_ms);
@@ -267,7 +272,7 @@ impl PhaseTally {
     }
 }
 
-fn merge<K: Ord, V: Default>(
+pub(super) fn merge<K: Ord, V: Default>(
     all: &mut BTreeMap<K, V>,
     more: BTreeMap<K, V>,
     join: impl Fn(&mut V, V),
