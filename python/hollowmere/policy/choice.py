@@ -92,7 +92,9 @@ class Choice:
     def handle_departure(self, gateway: int) -> None:
         """The client has left its own gateway because of trouble."""
         self._left.add(gateway)
-        self._probes, self._rest_ticks = 0, REST_TICKS << self._departures
+        # Only the probes count whose results are still of use.
+        self._probes = min(sum(self._round_trip_ms(it) < NEVER for it in self._others(None)), PROBES_MAX)
+        self._rest_ticks = REST_TICKS << self._departures
         self._departures = min(self._departures + 1, DOUBLINGS_MAX)
 
     def handle_timely_tick(self) -> bool:

@@ -9,7 +9,7 @@ from typing import Literal
 from .backoff import Backoff
 from .choice import FREE_TRIES_MAX, NEAR_MS, Choice
 from .line import Line
-from .messages import LONG_AGO, NEVER, TIMELY_MS, Input, Output, Settings, Why, clamp
+from .messages import LONG_AGO, MEMORY_TICKS, NEVER, TIMELY_MS, Input, Output, Settings, Why, clamp
 from .patience import Blame
 from .sender import Sender
 
@@ -26,6 +26,8 @@ SCOUTS = 2
 CROWDED_TRIES = 3
 # A client that falls this much further behind asks another witness, however long it was to rest.
 SLIDE_MS = 5400
+# The same if ticks have been timely since it last asked. With a quorum, none takes longer.
+FIRST_SLIDE_MS = 2000
 HOLD_MS_MAX = 12_000
 # A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 PINGS_MIN = 2
@@ -61,6 +63,8 @@ class Link:
     round_trip_ms: int = NEVER
     # How many more witnesses are to be tried since this one said that it is crowded.
     crowded_tries: int = 0
+    # How many connections its first such word has paid for, so that they need not wait for the budget.
+    passes: int | None = None
     # Since when it has been ahead of the own link without a break.
     ahead_since: int | None = None
     has_own_kept_up: bool = False
@@ -118,6 +122,8 @@ class Links:
         self._grace_until = now
         # The least by which the next tick has been late since the last rival.
         self._late_ms_least = 0
+        # Since the last rival that could tell how late the world is.
+        self._timely_ticks = MEMORY_TICKS
         # The shortest time in which any witness has answered a hello.
         self._greeting_ms_least = NEVER
         self._scouts_due, self._scout_at = 0, NEVER
@@ -206,6 +212,9 @@ class Links:
                     self._budget.rest(DOUBTS_FREE, now)
             case "crowded" if link is self._own or link.role == "rival":
                 link.crowded_tries = CROWDED_TRIES
+                # In a full world every gateway says so at a hello, and each move would pay for the next.
+                if link.greeting_ms is not None and link.passes is None:
+                    link.passes = CROWDED_TRIES
             case "crowded":
                 self._close_second()
 
@@ -293,6 +302,7 @@ class Links:
         self._due_at = min(self._due_at, now - age_ms + self._settings.tick_ms)
 
     def handle_timely(self, now: int) -> None:
+        self._timely_ticks += 1
         self._redials.handle_good_tick()
         self._silences.handle_good_tick()
         if self._sender.is_content(now) and not (self.own and self.own.crowded_tries > 0):
@@ -486,8 +496,9 @@ class Links:
         # One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
         spread_ms = self._settings.luck >> min(self._late_ticks // 2, 10)
         overdue_at = max(self._due_at + TIMELY_MS + spread_ms, self._grace_until)
-        slid_at = self._due_at + self._late_ms_least + SLIDE_MS
-        rested_at = LONG_AGO if self._tries else min(self._budget.ready_at(DOUBTS_FREE), slid_at)
+        was_timely = self._timely_ticks >= MEMORY_TICKS
+        slid_at = self._due_at + (FIRST_SLIDE_MS + spread_ms if was_timely else self._late_ms_least + SLIDE_MS)
+        rested_at = LONG_AGO if self._tries else min(self._may_doubt_at(), slid_at)
         silent_at = max(own.heard_at + SILENCE_MS, min(rested_at, self._silences.ready_at(SILENCES_FREE)))
         # A witness that has not brought the present since a halt is as good as silent.
         asked_at = self._silences.ready_at(SILENCES_FREE) if self._is_after_halt else NEVER
@@ -513,12 +524,13 @@ class Links:
         if is_first_rival := not self._tries and self.own is not None:
             blame = self._blame if now >= self._blame_at() else None
             self._budget.spend(self._free_for(blame), now)
+            self._use_pass()
             # If the next witness is slow too, the world is.
             if blame == "slow":
                 self._budget.rest(DOUBTS_FREE, now)
             # A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
             if not self._blame:
-                self._late_ms_least = now - self._due_at
+                self._late_ms_least, self._timely_ticks = now - self._due_at, 0
         if self._is_redial():
             self._redials.spend(self._redials_free(), now)
         self._has_lost_one = False
@@ -540,11 +552,20 @@ class Links:
                 break
         return gateway
 
+    def _may_doubt_at(self) -> int:
+        """A witness that asks its players to leave is often the one whose refusals have used their budgets up."""
+        return LONG_AGO if self.own and self.own.passes else self._budget.ready_at(DOUBTS_FREE)
+
+    def _use_pass(self) -> None:
+        if self._own and self._own.passes:
+            self._own.passes -= 1
+
     def _search(self, own: Link, now: int) -> None:
         """Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared."""
         seeks_near = self._settings.finds_nearest and self.choice.handle_timely_tick()
         if own.crowded_tries > 0:
-            if self._has_room() and now >= self._budget.ready_at(DOUBTS_FREE):
+            if self._has_room() and now >= self._may_doubt_at():
+                self._use_pass()
                 self._budget.spend(DOUBTS_FREE, now)
                 other = self.choice.next(own.gateway)
                 self.choice.round_trips_ms[other] = NEVER

@@ -37,7 +37,7 @@ pub struct Choice {
     pub newcomers: BTreeSet<Gateway>,
     /// Of those that were measured. `NEVER` for one that gave no answer, or did not keep up.
     pub round_trips_ms: BTreeMap<Gateway, Ms>,
-    /// Since the last departure.
+    /// After a departure, only those count whose results are still of use.
     probes: i64,
     /// Whether the last probe went to a gateway that had been measured before.
     is_second_look: bool,
@@ -154,7 +154,8 @@ impl Choice {
     /// The client has left its own gateway because of trouble.
     pub fn handle_departure(&mut self, gateway: Gateway) {
         self.left.insert(gateway);
-        self.probes = 0;
+        let is_known = |it: &Gateway| self.round_trips_ms.get(it).is_some_and(|&ms| ms < NEVER);
+        self.probes = PROBES_MAX.min(self.others(None).filter(is_known).count() as i64);
         self.rest_ticks = REST_TICKS << self.departures;
         self.departures = (self.departures + 1).min(DOUBLINGS_MAX);
     }
@@ -170,6 +171,27 @@ impl Choice {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// `journal/bugs/a-search-after-every-move.md`
+    #[test]
+    fn a_departure_repeats_only_the_probes_whose_results_were_lost() {
+        // On a slow line no gateway is near enough to end a search.
+        let search = |choice: &mut Choice, own| {
+            let probes = std::iter::from_fn(|| {
+                let gateway = choice.worth_probing(own, 200)?;
+                choice.handle_probe(gateway);
+                choice.round_trips_ms.insert(gateway, 190)
+            });
+            probes.count()
+        };
+        let mut choice = Choice::new((0..64).collect());
+        assert_eq!(search(&mut choice, 0), 8);
+        choice.handle_departure(0);
+        assert_eq!(search(&mut choice, 63), 0);
+        choice.round_trips_ms.extend([(1, NEVER), (2, NEVER)]);
+        choice.handle_departure(63);
+        assert_eq!(search(&mut choice, 62), 2);
+    }
 
     #[test]
     fn after_a_growth_a_dead_third_of_neighbours_is_no_longer_a_run_than_chance_makes_it() {

@@ -243,3 +243,68 @@ fn an_action_that_a_tick_may_have_dropped_as_over_the_allowance_is_sent_again() 
         assert_eq!(resent, resent_in);
     }
 }
+
+/// The door says `busy` once, and from tick 21 on all gateways are `lag` ticks behind. The own one may then keep saying
+/// that it is crowded. Returns how long after that tick's boundary each connection was opened.
+fn dials_of_a_rested_client(lag: i64, is_crowded: bool) -> Vec<Ms> {
+    let gateways = (0..8).collect();
+    let settings = Settings { tick_ms: TICK_MS, gateways, finds_nearest: false, luck: 0, after: 0 };
+    let mut policy = Policy::new(settings, 0);
+    let (mut links, mut answers, mut dials) = (Vec::new(), Vec::new(), Vec::new());
+    for now in (0..34_000).step_by(100) {
+        let (newest, mut inputs) = ((now - 500) / TICK_MS, std::mem::take(&mut answers));
+        let tick = if newest <= 20 { newest } else { (newest - lag).max(20) };
+        for &link in links.iter().filter(|_| now % TICK_MS == 500) {
+            let age_ms = now - tick * TICK_MS;
+            inputs.push(match newest {
+                21.. if tick == 20 => Input::Status { link, newest },
+                _ => Input::Tick { link, tick, age_ms, is_bare: false, receipts: 0 },
+            });
+        }
+        if now == 11_000 {
+            inputs.extend([
+                Input::Act { action: 0, is_urgent: false, life_ms: 12_000, first_tick: 0 },
+                Input::Refused { link: links[0], action: 0, reason: Reason::Busy },
+                Input::Settled { action: 0, is_expired: false },
+            ]);
+        }
+        if is_crowded && now >= 15_000 && now % 3_000 == 0 {
+            inputs.extend(links.first().map(|&link| Input::Crowded { link }));
+        }
+        inputs.push(Input::Timeout { age_ms: 0 });
+        inputs.into_iter().for_each(|input| policy.handle(input, now));
+        while let Some(output) = policy.poll_output() {
+            match output {
+                Output::Dial { link, .. } => {
+                    answers.push(Input::Opened { link });
+                    dials.extend((now > 0).then_some(now - 21 * TICK_MS));
+                }
+                Output::Hello { link, .. } => {
+                    answers.push(Input::Status { link, newest });
+                    links.push(link);
+                }
+                Output::Close { link } => links.retain(|&open| open != link),
+                _ => {}
+            }
+        }
+    }
+    dials
+}
+
+/// `journal/bugs/players-who-stayed-at-a-late-gateway.md`
+#[test]
+fn a_refusal_keeps_no_client_at_a_gateway_that_falls_behind_and_a_slow_world_is_asked_once() {
+    // A stream that trails is 7 ticks behind.
+    let dials = dials_of_a_rested_client(7, false);
+    assert!(dials.first() == Some(&2_000) && dials.iter().all(|&ms| ms < 6_000), "{dials:?}");
+}
+
+#[test]
+fn a_refusal_keeps_no_client_at_a_gateway_that_asks_it_to_leave_and_that_pays_for_three_tries() {
+    for lag in [0, 2] {
+        assert_eq!(dials_of_a_rested_client(lag, false), [0; 0]);
+        let dials = dials_of_a_rested_client(lag, true);
+        assert!(dials.len() >= 3 && dials[0] < 3_600, "{dials:?}");
+        assert!(lag > 0 || dials.len() == 3, "{dials:?}");
+    }
+}

@@ -24,7 +24,7 @@ export class Choice {
   /** The one that has waited longest for its turn comes first. */
   #order: number[];
   readonly #left = new Set<number>();
-  /** Since the last departure. */
+  /** After a departure, only those count whose results are still of use. */
   #probes = 0;
   /** Whether the last probe went to a gateway that had been measured before. */
   #isSecondLook = false;
@@ -104,7 +104,8 @@ export class Choice {
   /** We have left our own gateway because of trouble. */
   handleDeparture(gateway: number): void {
     this.#left.add(gateway);
-    this.#probes = 0;
+    const known = this.#others(undefined).filter((it) => this.#roundTripMs(it) < NEVER);
+    this.#probes = Math.min(known.length, PROBES_MAX);
     this.#restTicks = REST_TICKS << Math.min(this.#departures++, DOUBLINGS_MAX);
   }
 

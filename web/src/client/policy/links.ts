@@ -6,7 +6,17 @@ import { Choice, FREE_TRIES_MAX, NEAR_MS } from "./choice.ts";
 import { Line } from "./line.ts";
 import type { Blame } from "./patience.ts";
 import type { Sender } from "./sender.ts";
-import { clamp, LONG_AGO, NEVER, TIMELY_MS, type Input, type Output, type Settings, type Why } from "./types.ts";
+import {
+  clamp,
+  LONG_AGO,
+  MEMORY_TICKS,
+  NEVER,
+  TIMELY_MS,
+  type Input,
+  type Output,
+  type Settings,
+  type Why,
+} from "./types.ts";
 
 /** An idle witness speaks every 800 ms. */
 const SILENCE_MS = 1_300;
@@ -24,6 +34,8 @@ const DOUBTS_FREE = 3;
 const SILENCES_FREE = 1;
 /** If we fall this much further behind we ask another witness, however long we were to rest. */
 const SLIDE_MS = 5_400;
+/** The same if ticks have been timely since we last asked. With a quorum, none takes longer. */
+const FIRST_SLIDE_MS = 2_000;
 const HOLD_MS_MAX = 12_000;
 /** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
 const PINGS_MIN = 2;
@@ -50,6 +62,8 @@ class Link {
   roundTripMs = NEVER;
   /** How many more witnesses are to be tried since this one said that it is crowded. */
   crowdedTries = 0;
+  /** How many connections its first such word has paid for, so that they need not wait for the budget. */
+  passes: number | null = null;
   /** Since when it has been ahead of the own link without a break. */
   aheadSince: number | null = null;
   hasOwnKeptUp = false;
@@ -119,6 +133,8 @@ export class Links {
   #graceUntil: number;
   /** The least by which the next tick has been late since the last rival. */
   #lateMsLeast = 0;
+  /** Since the last rival that could tell how late the world is. */
+  #timelyTicks = MEMORY_TICKS;
   /** The shortest time in which any witness has answered a hello. */
   #greetingMsLeast = NEVER;
   #scoutsDue = 0;
@@ -222,8 +238,10 @@ export class Links {
       // In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do that for ever.
       if (input.reason === "busy" && this.#budget.level(DOUBTS_FREE) < 0) this.#budget.rest(DOUBTS_FREE, now);
     } else if (input.type === "crowded") {
-      if (link === this.#own || link.role === "rival") link.crowdedTries = CROWDED_TRIES;
-      else this.#closeSecond();
+      if (link !== this.#own && link.role !== "rival") return this.#closeSecond();
+      link.crowdedTries = CROWDED_TRIES;
+      // In a full world every gateway says so at a hello, and each move would pay for the next.
+      if (link.greetingMs !== null) link.passes ??= CROWDED_TRIES;
     }
   }
 
@@ -316,6 +334,7 @@ export class Links {
   }
 
   handleTimely(now: number): void {
+    this.#timelyTicks++;
     this.#redials.handleGoodTick();
     this.#silences.handleGoodTick();
     if (this.sender.isContent(now) && (this.own?.crowdedTries ?? 0) <= 0) this.#budget.handleGoodTick();
@@ -499,8 +518,9 @@ export class Links {
     // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
     const spreadMs = this.settings.luck >> Math.min(this.#lateTicks >> 1, 10);
     const overdueAt = Math.max(this.#dueAt + TIMELY_MS + spreadMs, this.#graceUntil);
-    const slidAt = this.#dueAt + this.#lateMsLeast + SLIDE_MS;
-    const restedAt = this.#tries === 0 ? Math.min(this.#budget.readyAt(DOUBTS_FREE), slidAt) : LONG_AGO;
+    const slideMs = this.#timelyTicks >= MEMORY_TICKS ? FIRST_SLIDE_MS + spreadMs : this.#lateMsLeast + SLIDE_MS;
+    const slidAt = this.#dueAt + slideMs;
+    const restedAt = this.#tries === 0 ? Math.min(this.#mayDoubtAt, slidAt) : LONG_AGO;
     const silentAt = Math.max(own.heardAt + SILENCE_MS, Math.min(restedAt, this.#silences.readyAt(SILENCES_FREE)));
     // A witness that has not brought the present since a halt is as good as silent.
     const askedAt = this.#isAfterHalt ? this.#silences.readyAt(SILENCES_FREE) : NEVER;
@@ -532,10 +552,11 @@ export class Links {
     if (isFirstRival) {
       const blame = now >= this.#blameAt() ? this.#blame : null;
       this.#budget.spend(this.#freeFor(blame), now);
+      this.#usePass();
       // If the next witness is slow too, the world is.
       if (blame === "slow") this.#budget.rest(DOUBTS_FREE, now);
       // A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
-      if (!this.#blame) this.#lateMsLeast = now - this.#dueAt;
+      if (!this.#blame) [this.#lateMsLeast, this.#timelyTicks] = [now - this.#dueAt, 0];
     }
     if (this.#isRedial) this.#redials.spend(this.#redialsFree, now);
     this.#hasLostOne = false;
@@ -557,11 +578,21 @@ export class Links {
     }
   }
 
+  /** A witness that asks its players to leave is often the one whose refusals have used their budgets up. */
+  get #mayDoubtAt(): number {
+    return (this.own?.passes ?? 0) > 0 ? LONG_AGO : this.#budget.readyAt(DOUBTS_FREE);
+  }
+
+  #usePass(): void {
+    if (this.#own?.passes) this.#own.passes--;
+  }
+
   /** Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared. */
   #search(own: Link, now: number): void {
     const seeksNear = this.settings.finds_nearest && this.choice.handleTimelyTick();
     if (own.crowdedTries > 0) {
-      if (!this.#hasRoom || now < this.#budget.readyAt(DOUBTS_FREE)) return;
+      if (!this.#hasRoom || now < this.#mayDoubtAt) return;
+      this.#usePass();
       this.#budget.spend(DOUBTS_FREE, now);
       const gateway = this.choice.next(own.gateway);
       this.choice.roundTripsMs.set(gateway, NEVER);

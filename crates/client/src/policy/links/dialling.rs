@@ -8,6 +8,8 @@ use super::*;
 
 /// A client that falls this much further behind asks another witness, however long it was to rest.
 const SLIDE_MS: Ms = 5400;
+/// The same if ticks have been timely since it last asked. With a quorum, none takes longer.
+const FIRST_SLIDE_MS: Ms = 2000;
 /// A rival that brings nothing is kept for ever longer, up to this. In a halt it costs only heartbeats.
 const HOLD_MS_MAX: Ms = 12_000;
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
@@ -102,12 +104,22 @@ impl Links {
         self.own.as_ref().map_or(LONG_AGO, |own| own.heard_at + SILENCE_MS)
     }
 
+    /// A witness that asks its players to leave is often the one whose refusals have used their budgets up.
+    fn may_doubt_at(&self) -> Ms {
+        let has_pass = self.own().is_some_and(|own| own.passes > Some(0));
+        if has_pass { LONG_AGO } else { self.budget.ready_at(DOUBTS_FREE) }
+    }
+
     fn doubt_at(&self, own: &Link) -> Ms {
         // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
         let spread_ms = self.luck >> (self.late_ticks / 2).min(10);
         let overdue_at = (self.due_at + TIMELY_MS + spread_ms).max(self.grace_until);
+        // Refusals use the budget up too, and say nothing of how late another witness is.
+        let was_timely = self.timely_ticks >= MEMORY_TICKS;
+        let slide_ms =
+            if was_timely { FIRST_SLIDE_MS + spread_ms } else { self.late_ms_least + SLIDE_MS };
         let rested_at = match self.tries {
-            0 => self.budget.ready_at(DOUBTS_FREE).min(self.due_at + self.late_ms_least + SLIDE_MS),
+            0 => self.may_doubt_at().min(self.due_at + slide_ms),
             _ => LONG_AGO,
         };
         let silent_at =
@@ -148,13 +160,14 @@ impl Links {
         if is_first_rival {
             let blame = self.blame.filter(|_| now >= self.blame_at());
             self.budget.spend(self.free_for(blame), now);
+            self.own.iter_mut().for_each(Link::use_pass);
             // If the next witness is slow too, the world is.
             if blame == Some(Blame::Slow) {
                 self.budget.rest(DOUBTS_FREE, now);
             }
             // A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
             if self.blame.is_none() {
-                self.late_ms_least = now - self.due_at;
+                (self.late_ms_least, self.timely_ticks) = (now - self.due_at, 0);
             }
         }
         if self.is_redial() {
@@ -186,10 +199,12 @@ impl Links {
     /// Seeks a witness that is nearer, or not crowded. One step for each timely tick, so a slow world is spared.
     pub(super) fn search(&mut self, now: Ms) {
         let seeks_near = self.finds_nearest && self.choice.handle_timely_tick();
+        let may_doubt = now >= self.may_doubt_at();
         let Some(own) = &mut self.own else { return };
         let is_free = self.second.is_none() && self.choice.count() > 1;
         if own.crowded_tries > 0 {
-            if is_free && now >= self.budget.ready_at(DOUBTS_FREE) {
+            if is_free && may_doubt {
+                own.use_pass();
                 self.budget.spend(DOUBTS_FREE, now);
                 let gateway = self.choice.next(Some(own.gateway));
                 self.choice.round_trips_ms.insert(gateway, NEVER);
@@ -228,6 +243,7 @@ impl Links {
             pinged_at: LONG_AGO,
             round_trip_ms: NEVER,
             crowded_tries: 0,
+            passes: None,
             trial_at: now,
             trial_ms,
             ahead_since: None,

@@ -8,7 +8,7 @@
 mod dialling;
 
 use super::{
-    ActionNumber, LONG_AGO, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
+    ActionNumber, LONG_AGO, MEMORY_TICKS, Ms, NEVER, Output, Settings, TIMELY_MS, Why,
     backoff::Backoff,
     choice::{Choice, FREE_TRIES_MAX, NEAR_MS},
     line::Line,
@@ -74,6 +74,8 @@ pub struct Link {
     round_trip_ms: Ms,
     /// How many more witnesses are to be tried since this one said that it is crowded.
     crowded_tries: i64,
+    /// How many connections its first such word has paid for, so that they need not wait for the budget.
+    passes: Option<i64>,
     /// As the second link: its trial begins when it is opened, and again when it answers.
     trial_at: Ms,
     trial_ms: Ms,
@@ -91,6 +93,10 @@ impl Link {
 
     fn has_stream(&self) -> bool {
         matches!(self.role, Role::Rival | Role::Candidate)
+    }
+
+    fn use_pass(&mut self) {
+        self.passes = self.passes.map(|passes| passes - 1);
     }
 
     fn ping(&mut self, now: Ms) -> Output {
@@ -143,6 +149,8 @@ pub struct Links {
     grace_until: Ms,
     /// The least by which the next tick has been late since the last rival.
     late_ms_least: Ms,
+    /// Since the last rival that could tell how late the world is.
+    timely_ticks: i64,
     /// The shortest time in which any witness has answered a hello.
     greeting_ms_least: Ms,
     /// How many more scouts may go, and when the next.
@@ -187,6 +195,7 @@ impl Links {
             tries: 0,
             grace_until: now,
             late_ms_least: 0,
+            timely_ticks: MEMORY_TICKS,
             greeting_ms_least: NEVER,
             scouts_due: 0,
             scout_at: now,
@@ -385,6 +394,7 @@ impl Links {
 
     /// A new tick was timely. No honest witness ignores actions for long in such a world, so copies go to two others.
     pub fn handle_timely(&mut self, sender: &Sender, now: Ms) {
+        self.timely_ticks += 1;
         self.redials.handle_good_tick();
         self.silences.handle_good_tick();
         if sender.is_content(now) && self.own().is_none_or(|own| own.crowded_tries <= 0) {
@@ -497,7 +507,11 @@ impl Links {
         self.handle_heard(id, now);
         let is_own = self.is_own(id);
         match self.get(id) {
-            Some(link) if is_own || link.role == Role::Rival => link.crowded_tries = CROWDED_TRIES,
+            Some(link) if is_own || link.role == Role::Rival => {
+                link.crowded_tries = CROWDED_TRIES;
+                // In a full world every gateway says so at a hello, and each move would pay for the next.
+                link.passes = link.passes.or(link.greeting_ms.map(|_| CROWDED_TRIES));
+            }
             Some(_) => self.close_second(),
             None => {}
         }
