@@ -29,8 +29,10 @@ struct Pen<'a> {
 impl Delivery {
     /// Does the next job, and returns how many streams that served. Else says how long there will be none.
     pub(super) fn step(&self) -> Result<usize, Option<Duration>> {
-        let now = self.clock.now();
-        let job = self.scheduler.lock().next(now);
+        // By a time from before the wait for the lock, all that others have sent meanwhile would be a debt of the link's.
+        let (mut scheduler, now) = (self.scheduler.lock(), self.clock.now());
+        let job = scheduler.next(now);
+        drop(scheduler);
         let mut pen = Pen {
             ticks: Snapshot::new(self.feed.ticks(), &self.broadcasts),
             frame: Frame::default(),
