@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
 use super::{
-    Excuse, Excuses, Findings, GatewayReport, Histogram, Legs, PhaseTally, Promise, Verdict, growth::growths,
-    players::in_time, report::*,
+    Excuse, Excuses, Findings, GatewayReport, Histogram, Legs, PhaseTally, Promise, Verdict,
+    growth::growths, players::in_time, report::*,
 };
 use crate::{
     bots::{Plan, record::Kind},

@@ -14,7 +14,7 @@ use crate::{
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::{
-    StreamExt, TryStreamExt,
+    StreamExt, TryFutureExt, TryStreamExt,
     future::try_join,
     stream::{self, FuturesUnordered},
 };
@@ -131,8 +131,11 @@ impl Relay {
     }
 
     async fn advance(&self, last: Arc<Shown>) -> Result<(), Gap> {
-        let certificate = self.certificate(last.certified().tick().next());
-        let ((certified, oldest), outcome) = try_join(certificate, self.next(&last)).await?;
+        let tick = last.certified().tick().next();
+        let certificate = self.certificate(tick).map_ok(|it| (it, self.clock.now()));
+        let (((certified, oldest), proved_at), outcome) =
+            try_join(certificate, self.next(&last)).await?;
+        tracing::debug!(%tick, after_certificate = ?(self.clock.now() - proved_at), "feed");
         let shown = match Shown::new(outcome, &certified) {
             Some(shown) => shown,
             None => {
