@@ -1,7 +1,7 @@
 //! One call of a compiled module, in an instance that is as good as new.
 
 use crate::{
-    cards::{Image, Marked},
+    cards::Image,
     imports::{self, Host},
     rewrite, stack,
     validate::Valid,
@@ -10,7 +10,7 @@ use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
 use std::cell::Cell;
 use thread_local::ThreadLocal;
 use wasmtime::{
-    Config, Engine, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
+    Config, Engine, Global, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
 };
 use zerocopy::IntoBytes;
 
@@ -70,15 +70,21 @@ pub struct Compiled {
     image: Image,
     inbox: u32,
     stack_bytes: usize,
-    /// Empty during a call, so that one which panics leaves no instance behind.
-    kept: ThreadLocal<Cell<Option<Box<Instance>>>>,
+    kept: ThreadLocal<Kept>,
 }
+
+/// Empty during a call, so that one which panics leaves no instance behind. Each call so writes it
+/// twice, and two threads must not share its cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Kept(Cell<Option<Box<Instance>>>);
 
 struct Instance {
     store: Store<Host>,
     enter: TypedFunc<(u32, i64), (u32, u64)>,
     memory: Memory,
     marks: Memory,
+    fuel: Global,
 }
 
 fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
@@ -118,7 +124,7 @@ impl Compiled {
         fuel: &mut u64,
         read: impl FnOnce(Answer, &[u8]) -> T,
     ) -> Result<T, Stop> {
-        let kept = self.kept.get_or_default();
+        let Kept(kept) = self.kept.get_or_default();
         let new = || Instance::new(&self.module).unwrap_or_else(|error| machine_failed(error));
         let mut instance = kept.take().unwrap_or_else(new);
         instance.fill_inbox(self.inbox, request);
@@ -141,8 +147,9 @@ impl Instance {
         let memory = instance.get_memory(&mut store, rewrite::MEMORY).context("no memory")?;
         let marks = instance.get_memory(&mut store, rewrite::MARKS).context("no marks")?;
         let enter = instance.get_typed_func(&mut store, rewrite::ENTER)?;
+        let fuel = instance.get_global(&mut store, rewrite::FUEL).context("no fuel")?;
         store.data_mut().memory = Some(memory);
-        Ok(Box::new(Self { store, enter, memory, marks }))
+        Ok(Box::new(Self { store, enter, memory, marks, fuel }))
     }
 
     #[inline]
@@ -172,18 +179,27 @@ impl Instance {
     ) -> Result<(Answer, &[u8], u64), Stop> {
         let fuel = fuel.try_into().unwrap_or(i64::MAX);
         let enter = || self.enter.call(&mut self.store, (entry, fuel));
-        let (at, left) = stack::run_with(stack_bytes, enter).map_err(Stop::of)?;
+        let (at, left) = stack::run_with(stack_bytes, enter).map_err(|it| self.stop(it))?;
         let memory = self.memory.data(&self.store);
         let answer: Answer = imports::read(memory, at).ok_or(Stop::BadAddress)?;
         Ok((answer, imports::bytes(memory, answer.bytes).ok_or(Stop::BadAddress)?, left))
     }
 
+    /// A trap does not count if the fuel had run out before it.
+    #[cold]
+    fn stop(&mut self, error: wasmtime::Error) -> Stop {
+        match Stop::of(error) {
+            Stop::Trap(_) if self.fuel.get(&mut self.store).unwrap_i64() < 0 => Stop::OutOfFuel,
+            stop => stop,
+        }
+    }
+
     /// Makes all but the globals new, which `enter` sets. Returns false if the memory has grown.
     fn restore(&mut self, image: &Image) -> bool {
-        let marked = Marked::take(self.marks.data_mut(&mut self.store));
+        let (marks, host) = self.marks.data_and_store_mut(&mut self.store);
+        host.written.take_from(marks);
         let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
-        image.restore_marked(memory, marked);
-        host.written.drain(..).for_each(|range| image.restore(memory, range));
+        image.restore_marked(memory, &std::mem::take(&mut host.written));
         host.pending.clear();
         memory.len() == image.bytes().len()
     }

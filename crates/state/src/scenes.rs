@@ -5,7 +5,7 @@
 
 use crate::{
     Threads, World,
-    cache::{BATCH, prefetch, prefetch_counts_before},
+    cache::{BATCH, prefetch, prefetch_counts_before, prefetch_starts},
     sights::{Seen, SightChange, Sights},
     tree::{Leaf, Tree},
 };
@@ -111,7 +111,8 @@ impl Default for Scenes {
 impl Drop for Scenes {
     fn drop(&mut self) {
         std::mem::replace(&mut self.tree, Tree::empty(SCENE_DEPTH)).dismantle(|scenes| {
-            scenes.iter().flat_map(Scene::allocations).for_each(prefetch_counts_before);
+            let counted = Vec::from_iter(scenes.iter().flat_map(Scene::allocations));
+            counted.into_iter().for_each(prefetch_counts_before);
         });
     }
 }
@@ -174,6 +175,7 @@ pub(crate) fn follow(
     threads: &Threads,
 ) -> (Scenes, SceneDeltas) {
     sights.extend(faded.into_iter().map(|it| it.without(changed)));
+    let sights = Arc::new(sights);
     let change_areas = || {
         let lists = Vec::from_iter(sights.iter().map(|sights| &sights.changes[..]));
         let count: usize = lists.iter().map(|list| list.len()).sum();
@@ -182,15 +184,19 @@ pub(crate) fn follow(
         for round in 0..round_count {
             let own = |list: usize, seen: &Seen| {
                 let is_own = usize::from(seen.leaf) & (round_count - 1) == round;
-                is_own.then(|| sights[list].change(seen))
+                is_own.then(|| (list as u32, seen.clone()))
             };
             let length = SHARE_CHANGES * round_count;
             let shares = Shares::deal(threads, &lists, length, |it| it.leaf.into(), own);
-            let next = threads.map(shares.numbers(), |number| {
-                let mut changes = shares.gather(number);
-                changes.sort_unstable_by_key(|it| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+            let (numbers, tree, sights) = (shares.numbers(), scenes.tree.clone(), sights.clone());
+            let sizes = Vec::from_iter(numbers.iter().map(|&number| shares.length(number)));
+            let next = threads.map_repeating(&sizes, move |at| {
+                let mut seen = shares.gather(numbers[at]);
+                seen.sort_unstable_by_key(|(_, it)| u64::from(it.leaf) << 32 | u64::from(it.key.0));
+                let changes = seen.iter().map(|(list, seen)| sights[*list as usize].change(seen));
+                let changes = Vec::from_iter(changes);
                 let areas = Vec::from_iter(changes.chunk_by(|a, b| a.leaf == b.leaf));
-                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(scenes, it)))
+                Vec::from_iter(areas.chunks(SCENES_AT_ONCE).map(|it| next_scenes(&tree, it)))
             });
             changed.reserve(next.iter().flatten().map(Vec::len).sum());
             next.into_iter().flatten().for_each(|some| changed.extend(some));
@@ -205,22 +211,16 @@ pub(crate) fn follow(
 }
 
 /// Takes the sorted changes of each of some areas.
-fn next_scenes(scenes: &Scenes, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
+fn next_scenes(tree: &Tree<Scene>, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
     let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
-    let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
-    let olds = Vec::from_iter(olds.inspect(|&old| prefetch(old)));
-    areas.iter().copied().flatten().for_each(|change| prefetch(change.sight));
-    olds.iter().flat_map(|old| old.allocations()).for_each(prefetch_counts_before);
+    let olds = tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+    let olds = Vec::from_iter(olds);
+    prefetch_starts(olds.iter().copied());
+    olds.iter().copied().for_each(prefetch);
+    prefetch_starts(areas.iter().copied().flatten().map(|change| change.sight));
     let changes = areas.iter().map(|changes| changes.iter().map(|it| (it.key, it.sight)));
     let deltas = SceneDelta::new_each(changes);
-    let mut ahead = olds.iter().zip(areas).map(|(old, changes)| {
-        // Most scenes have one leaf of citizens, which sort first, and one of fixtures.
-        for own in changes.chunk_by(|a, b| a.key.is_fixture() == b.key.is_fixture()) {
-            prefetch(old.leaf_for(own[0].key));
-        }
-    });
-    ahead.next();
-    let news = Scene::apply_each(olds.iter().copied().zip(&deltas).inspect(|_| _ = ahead.next()));
+    let news = Scene::apply_each(olds.into_iter().zip(&deltas));
     hashed(&leaves, news.expect("the keys are distinct and sorted")).zip(deltas).collect()
 }
 

@@ -5,6 +5,7 @@ use super::{
     round::Visited,
     scheduler::{Class, Job, Turn},
     stream::{State, Stop, Stream},
+    warming::{self, warm},
 };
 use crate::{Frame, Pace, Ticks, broadcast::Snapshot, limits::UPDATE_BYTES};
 use hollowmere_host::time::Instant;
@@ -29,8 +30,10 @@ struct Pen<'a> {
 impl Delivery {
     /// Does the next job, and returns how many streams that served. Else says how long there will be none.
     pub(super) fn step(&self) -> Result<usize, Option<Duration>> {
-        let now = self.clock.now();
-        let job = self.scheduler.lock().next(now);
+        // By a time from before the wait for the lock, all that others have sent meanwhile would be a debt of the link's.
+        let (mut scheduler, now) = (self.scheduler.lock(), self.clock.now());
+        let job = scheduler.next(now);
+        drop(scheduler);
         let mut pen = Pen {
             ticks: Snapshot::new(self.feed.ticks(), &self.broadcasts),
             frame: Frame::default(),
@@ -61,10 +64,16 @@ impl Delivery {
     fn visit_some(&self, began: Instant, streams: Vec<Arc<Stream>>, pen: &mut Pen) -> usize {
         let (mut visited, mut updates) = (Visited::default(), 0);
         let (count, mut streams) = (streams.len(), streams.into_iter());
-        while pen.written < pen.limit as u64 / PIECES_AT_ONCE
-            && let Some(stream) = streams.next()
-        {
+        let (piece_bytes, mut warm_count) = (pen.limit as u64 / PIECES_AT_ONCE, 0);
+        while pen.written < piece_bytes && streams.len() > 0 {
+            if warm_count == 0 {
+                let likely = (piece_bytes - pen.written).div_ceil(UPDATE_BYTES) as usize;
+                warm_count = likely.min(warming::STREAMS_MAX).min(streams.len());
+                warm(&streams.as_slice()[..warm_count], &pen.ticks);
+            }
+            let stream = streams.next().expect("one is left");
             updates += self.visit(&stream, &mut visited, pen);
+            warm_count -= 1;
         }
         self.counters.updates.fetch_add(updates, Relaxed);
         self.spend(pen.written, pen.now);

@@ -26,15 +26,17 @@ impl Patch {
     }
 
     /// Takes from the neighbour's patch whatever this one lacks, so that the neighbour can go.
-    pub fn absorb(&mut self, next: &mut Self) {
+    pub fn absorb(&mut self, next: &mut Self, with_hashes: bool) {
         let Records { spans, bytes } = &mut self.records;
-        for keys in [&spans.keys, &next.records.spans.keys, &self.hashes.keys, &next.hashes.keys] {
+        for keys in [&spans.keys, &next.records.spans.keys, &self.pages.keys, &next.pages.keys] {
             prefetch(&keys[..]);
         }
         let theirs = &next.records.bytes;
         spans.absorb(&mut next.records.spans, |span| Span::append(bytes, span.of(theirs)));
         self.pages.absorb(&mut next.pages, take);
-        self.hashes.absorb(&mut next.hashes, |hash| *hash);
+        if with_hashes {
+            self.hashes.absorb(&mut next.hashes, |hash| *hash);
+        }
     }
 }
 

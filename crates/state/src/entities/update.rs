@@ -6,17 +6,20 @@ use super::{
     flat::node_key,
     patch::Sparse,
     place, share_a_shard,
-    version::{Version, View},
+    version::Version,
 };
 use crate::{
     Threads,
-    cache::prefetch,
+    cache::{prefetch, prefetch_starts},
     entity::{BLOCK_IDS, Entity, EntityRef},
     pages::Pages,
     tree::Leaf,
 };
 use hollowmere_protocol::{EntityId, Hash, Shares, entity_leaves, merkle};
-use std::sync::Arc;
+use std::{
+    mem::{replace, swap},
+    sync::Arc,
+};
 
 /// A task takes whole shards, with about so many changes.
 const SHARE_CHANGES: usize = 768;
@@ -122,7 +125,7 @@ impl Entities {
         (empty.with_shards(shards, threads), others.into_iter().flatten().collect())
     }
 
-    fn with_shards(&self, shards: Vec<Vec<Leaf<Version>>>, threads: &Threads) -> Self {
+    pub(super) fn with_shards(&self, shards: Vec<Vec<Leaf<Version>>>, threads: &Threads) -> Self {
         Self { shards: self.shards.with(shards.into_iter().flatten().collect(), threads) }
     }
 
@@ -134,56 +137,70 @@ impl Entities {
         let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
         let locks = self.lock(&ids);
-        let views = locks.iter().map(|(view, _)| view);
-        let mut ahead = views.clone().enumerate().map(|(at, it)| prefetch_change(it, changes, at));
+        let olds = locks.iter().map(|(view, id)| view.entity(place(id)));
+        let olds = Vec::from_iter(olds);
+        prefetch_starts(olds.iter().map(|old| old.record));
+        prefetch_starts(changes.iter().map(|change| change.record));
+        prefetch_starts(changes.iter().filter_map(|change| change.pages));
+        olds.iter().for_each(|old| old.pages.prefetch());
+        changes.iter().for_each(|change| _ = change.pages.map(Pages::prefetch));
+        for (at, (view, id)) in locks.iter().enumerate() {
+            view.flat().prefetch_path(id, own_levels(changes, at));
+        }
+        let mut ahead = olds.iter().zip(changes).map(|(old, new)| [old.record, new.record].map(prefetch));
         ahead.by_ref().take(AHEAD).for_each(drop);
         let mut admitted = Vec::with_capacity(changes.len());
         let mut parts = Vec::with_capacity(changes.len());
-        for (view, change) in views.zip(changes) {
+        for (&old, change) in olds.iter().zip(changes) {
             ahead.next();
-            let old = view.entity(place(change.id));
             let (record, pages) = (change.record, change.pages.unwrap_or(old.pages));
             if admit(change.id, old, EntityRef { record, pages }) {
                 admitted.push(*change);
                 parts.push((record, pages.hash()));
             }
         }
-        drop(ahead);
         drop(locks);
         let shards = by_shard(&admitted).zip(self.hash_paths(&admitted, entity_leaves(&parts)));
         shards.map(|(own, (nodes, root))| self.next_shard(own[0].id, own, nodes, root)).collect()
     }
 
     /// For each shard that has changes, its new nodes and its root. `hashes` are the changed leaves.
-    fn hash_paths(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<(Sparse<Hash>, Hash)> {
+    fn hash_paths(
+        &self,
+        changes: &[Change],
+        mut hashes: Vec<Hash>,
+    ) -> Vec<(Sparse<Hash>, Hash)> {
         let shards = by_shard(changes).map(|own| {
             let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
-            (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count))
+            (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count), own.len())
         });
-        let mut shards = Vec::from_iter(shards);
-        let mut indexes = Vec::from_iter(changes.iter().map(|change| change.id));
-        let mut families = Vec::with_capacity(indexes.len());
+        let (mut shards, mut indexes) = (Vec::from_iter(shards), Vec::from_iter(changes.iter().map(|change| change.id)));
+        let (mut families, mut parents) = (Vec::with_capacity(indexes.len()), indexes.clone());
         for level in 0..SHARD_LEVEL {
-            let mut new = hashes.iter();
-            let runs = indexes.chunk_by(|a, b| (a ^ b) >> (2 * (SHARD_LEVEL - level)) == 0);
-            for ((old, nodes), run) in shards.iter_mut().zip(runs) {
-                let old = old.view();
-                for siblings in run.chunk_by(|a, b| a / 4 == b / 4) {
-                    let first = node_key(level, siblings[0] & !3);
-                    let family = families.push_mut(*old.flat().family(first));
-                    old.patch_family(first, family);
-                    for (&index, hash) in siblings.iter().zip(&mut new) {
-                        family[index as usize % 4] = *hash;
-                        nodes.push(first | (index % 4) as u16, *hash);
-                    }
+            let mut start = 0;
+            for (old, nodes, count) in &mut shards {
+                let new = indexes[start..][..*count].iter().zip(&hashes[start..]);
+                start += *count;
+                // Whether a node begins a family cannot be predicted, so nothing here branches on that.
+                let (first, mut end, mut last) = (families.len(), families.len(), u32::MAX);
+                for (index, _) in new.clone() {
+                    end += usize::from(replace(&mut last, index / 4) != index / 4);
+                    parents[end - 1] = index / 4;
+                }
+                old.view().add_families(level, &parents[first..end], &mut families);
+                (*count, end, last) = (end - first, first, u32::MAX);
+                for (&index, hash) in new {
+                    end += usize::from(replace(&mut last, index / 4) != index / 4);
+                    families[end - 1][index as usize % 4] = *hash;
+                    nodes.push(node_key(level, index), *hash);
                 }
             }
-            hashes = merkle::parents(&families);
+            swap(&mut indexes, &mut parents);
+            hashes.truncate(families.len());
+            merkle::write_parents(&families, &mut hashes);
             families.clear();
-            indexes.iter_mut().for_each(|index| *index /= 4);
-            indexes.dedup();
         }
-        shards.into_iter().map(|(_, nodes)| nodes).zip(hashes).collect()
+        shards.into_iter().map(|(_, nodes, _)| nodes).zip(hashes).collect()
     }
 
     /// Of the shard that holds `id`.
@@ -232,14 +249,4 @@ impl Entities {
 fn own_levels(changes: &[Change], at: usize) -> u8 {
     let Some(before) = at.checked_sub(1) else { return SHARD_LEVEL };
     SHARD_LEVEL.min((changes[before].id ^ changes[at].id).ilog2() as u8 / 2 + 1)
-}
-
-fn prefetch_change(view: View, changes: &[Change], at: usize) {
-    let (flat, Some(&Change { id, record, pages })) = (view.flat(), changes.get(at)) else {
-        return;
-    };
-    prefetch(record);
-    prefetch(flat.record(place(id)));
-    pages.unwrap_or(flat.pages(place(id))).prefetch();
-    flat.prefetch_path(id, own_levels(changes, at));
 }

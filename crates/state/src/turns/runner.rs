@@ -2,10 +2,11 @@
 
 use super::{Turns, plan::Plan};
 use crate::{
-    Damaged, Threads,
+    Damaged, Storage, Threads,
     cache::{BATCH, prefetch},
     draft::{Draft, Earlier, Written},
     entities::Span,
+    pages::Warmed,
 };
 use hollowmere_game::Applied;
 use hollowmere_protocol::EntityId;
@@ -44,8 +45,8 @@ impl Run {
         }
     }
 
-    pub fn push_outcome(&mut self, action: usize, group: u32, applied: Option<Applied>) {
-        let bytes = applied.as_ref().map(|it| Span::append(&mut self.outcome_bytes, &it.outcome));
+    pub fn push_outcome(&mut self, action: usize, group: u32, applied: Option<&Applied>) {
+        let bytes = applied.map(|it| Span::append(&mut self.outcome_bytes, &it.outcome));
         let settle = applied.and_then(|applied| applied.settle);
         self.waits |= settle.is_some();
         self.outcomes.push(Outcome { action: action as u32, group, bytes, settle });
@@ -57,6 +58,7 @@ pub(super) struct Runner<'a> {
     plan: &'a Plan,
     pub draft: Draft<'a>,
     pub run: Run,
+    _warmed: Warmed<'a>,
 }
 
 impl<'a> Runner<'a> {
@@ -72,9 +74,10 @@ impl<'a> Runner<'a> {
         earlier: Arc<Earlier<'a>>,
     ) -> Self {
         let hints = turns.iter().flat_map(|&turn| &plan.hints[plan.turns[turn as usize].actions()]);
-        tick.parent.read_ahead(tick.warm, &Vec::from_iter(hints.filter_map(|hint| hint.page)));
+        let wanted = Vec::from_iter(hints.filter_map(|hint| hint.page));
+        let _warmed = tick.parent.read_ahead(tick.warm, &wanted);
         let (draft, run) = (Draft::after(tick.parent, earlier), Run::for_turns(turns.len()));
-        Self { tick, plan, draft, run }
+        Self { tick, plan, draft, run, _warmed }
     }
 
     /// Copies the records that these turns should need. Returns where each turn's begin.
@@ -101,7 +104,10 @@ impl<'a> Runner<'a> {
         self.draft.expect(start..start + self.plan.hinted(turn).count());
         for at in self.plan.turns[turn as usize].actions() {
             let applied = self.tick.play.apply(&mut self.draft, &self.tick.actions[at])?;
-            self.run.push_outcome(at, group, applied);
+            self.run.push_outcome(at, group, applied.as_ref());
+            if let (Some(applied), Some(spares)) = (applied, self.draft.spares()) {
+                spares.keep(applied.outcome);
+            }
         }
         Ok(())
     }

@@ -96,8 +96,10 @@ impl<'a> Serial<'a> {
         let turns = serial.conflicting_turns();
         let repeated = serial.take_turns(turns, threads)?;
         let runs = runs.iter().copied().chain([&repeated]);
-        let (settled, touched) = settle((tick, plan), (runs, &serial.voided), threads);
+        let (settled, mut touched) = settle((tick, plan), (runs, &serial.voided), threads);
         if !has_private_turns {
+            // In this order, each search finds the last one's steps in the cache.
+            touched.sort_unstable();
             touched.into_iter().try_for_each(|id| serial.owner(id).map(drop))?;
         }
         let settled = settled.map_err(Stop::Damaged)?;
@@ -220,7 +222,9 @@ pub(super) fn settle<'a>(
     let bodies = places.iter().map(|&at| &actions[at].body).enumerate();
     let settled = play.settle(&mut draft, bodies, &mut results).map(|()| {
         let mut run = Run::for_turns(places.len());
-        places.iter().zip(results).for_each(|(&at, applied)| run.push_outcome(at, SERIAL, applied));
+        for (&at, applied) in places.iter().zip(results) {
+            run.push_outcome(at, SERIAL, applied.as_ref());
+        }
         draft.move_to(&mut run.written, SERIAL);
         run.written.hash_pages(warm, threads);
         run

@@ -3,13 +3,17 @@
 //! The state is far larger than any processor's cache. One pointer after another, each wait for memory
 //! is paid in full. A short loop that asks for many places waits for dozens at once, and the work that
 //! follows finds them in the cache.
+//!
+//! The loop must be short. A request for a page of memory that the processor has not lately used holds
+//! up all but the next few hundred instructions, until that page is found: about 130 ns alone, and
+//! 6 ns among many. So ask for [the starts](prefetch_starts) first, and only for the rest amid other work.
 
 /// Items to work on at a time: enough to overlap the waits, few enough to stay in the cache.
-pub(crate) const BATCH: usize = 32;
+pub const BATCH: usize = 32;
 
 /// Starts to bring all of `value` into the cache, and does not wait for it.
 #[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE_BYTES: usize = 64;
     let start = std::ptr::from_ref(value).cast::<u8>();
     let mut line = start.wrapping_sub(start.addr() % LINE_BYTES);
@@ -19,15 +23,21 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Of each value's first bytes. Keep the iterator plain, and collect what takes branches or searches.
+#[inline]
+pub fn prefetch_starts<'a, T: ?Sized + 'a>(values: impl IntoIterator<Item = &'a T>) {
+    values.into_iter().for_each(|value| prefetch_line(std::ptr::from_ref(value).cast()));
+}
+
 /// Of the counts that a clone or a drop will change.
 #[inline]
-pub(crate) fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
+pub fn prefetch_counts<T>(shared: &std::sync::Arc<T>) {
     prefetch_counts_before(std::sync::Arc::as_ptr(shared).cast());
 }
 
 /// The same, given the address of the value in an `Arc`.
 #[inline]
-pub(crate) fn prefetch_counts_before(value: *const u8) {
+pub fn prefetch_counts_before(value: *const u8) {
     prefetch_line(value.wrapping_sub(size_of::<[usize; 2]>()));
 }
 
