@@ -83,6 +83,8 @@ impl FoundingRecord {
     pub const CORES_USUAL: u32 = 4;
     /// What one core of it can do in every tick. `journal/work.md` has the measurements.
     const TICK_WORK_PER_CORE: u32 = 26_000;
+    /// The first cores also carry all that does not grow with the work: see `journal/the-night-again.md`.
+    const TICK_WORK_PER_FURTHER_CORE: u32 = 40_000;
     pub const TICK_MS_USUAL: u32 = 600;
     /// Three days, so that operators who are away for a weekend can still upgrade or object.
     pub const NOTICE_TICKS_USUAL: u32 = 3 * 86_400_000 / Self::TICK_MS_USUAL;
@@ -120,7 +122,9 @@ impl FoundingRecord {
 
     /// The cap for witnesses with so many cores, and disks to match.
     pub fn tick_work_for(core_count: u32) -> u32 {
-        core_count.saturating_mul(Self::TICK_WORK_PER_CORE).min(Self::TICK_WORK_MAX)
+        let first = core_count.min(Self::CORES_USUAL);
+        let further = (core_count - first).saturating_mul(Self::TICK_WORK_PER_FURTHER_CORE);
+        further.saturating_add(first * Self::TICK_WORK_PER_CORE).min(Self::TICK_WORK_MAX)
     }
 
     /// What the cap may become, by amendment or by the witnesses' brake. The size of a batch does

@@ -39,7 +39,7 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
     let (founding, pace) = (scene.founding.clone(), Pace::default());
     let cheats = 0..founding.faults_max() as WitnessId;
     let chains = Vec::from_iter(cheats.map(|lane| backlog(&scene, lane, batch_bytes)));
-    claim(&mut scene, &chains);
+    claim(&mut scene, &chains, founding.quorum());
     let size = chains[0][0].bytes.len();
     let per_tick = Serving::assured_bytes(&founding) / size;
     let needed_at = |batch: &Batch| {
@@ -49,21 +49,22 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
         first_tick + founding.tick_length() * (place / per_tick) as u32
     };
 
-    let arrivals = fetch(&mut scene, &chains, |lane, now| lane.to_fetch(now));
+    let arrivals = fetch(&mut scene, &chains, founding.quorum(), |lane, now| lane.to_fetch(now));
     let in_time = arrivals.iter().filter(|(batch, at)| *at <= needed_at(batch));
     chains.len() * BATCHES_MAX - in_time.count()
 }
 
 /// When each batch of the first lanes' `chains` reaches the last witness, which wants the `heads` of
-/// each lane. The first quorum claims them all, and only its honest members answer.
+/// each lane. The first `claimer_count` claim them all, and only the honest among those answer.
 fn fetch(
     scene: &mut Scene,
     chains: &[Vec<Arc<Batch>>],
+    claimer_count: usize,
     mut heads: impl FnMut(&mut Lane, Instant) -> Vec<Head>,
 ) -> Vec<(Arc<Batch>, Instant)> {
     let (founding, pace) = (scene.founding.clone(), Pace::default());
     let (cheats, me) = (0..chains.len() as WitnessId, founding.size() as WitnessId - 1);
-    let claimers = Vec::from_iter(0..founding.quorum() as WitnessId);
+    let claimers = Vec::from_iter(0..claimer_count as WitnessId);
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(1);
     let mut servings = Vec::from_iter(claimers.iter().map(|_| Serving::new(&founding)));
     let (mut wants, mut answers) =
@@ -94,10 +95,10 @@ fn fetch(
     arrivals
 }
 
-/// The first quorum claims every batch.
-fn claim(scene: &mut Scene, chains: &[Vec<Arc<Batch>>]) {
+/// The first `claimer_count` claim every batch.
+fn claim(scene: &mut Scene, chains: &[Vec<Arc<Batch>>], claimer_count: usize) {
     for (lane, chain) in scene.lanes.iter_mut().zip(chains) {
-        for from in 0..scene.founding.quorum() as WitnessId {
+        for from in 0..claimer_count as WitnessId {
             let claims = chain.iter().map(|batch| Claim::of(batch, true)).collect();
             lane.claims.handle_report(from, claims, Instant::default());
         }
@@ -105,10 +106,10 @@ fn claim(scene: &mut Scene, chains: &[Vec<Arc<Batch>>]) {
 }
 
 /// Of 64 lanes, 43 are honest and bring their part of this load. The others are full, and have
-/// reached only a bare quorum, which has just claimed them. An honest leader proposes.
+/// reached only `claimer_count` witnesses, who have just claimed them. An honest leader proposes.
 ///
 /// Returns how many bytes of those lanes it names, and when a voter that has none of them holds all.
-fn withheld(actions_per_s: usize, batch_bytes: usize) -> (usize, u64) {
+fn withheld(actions_per_s: usize, batch_bytes: usize, claimer_count: usize) -> (usize, u64) {
     let mut scene = Scene::with_share(64, 5_000);
     let cheat_count = scene.founding.faults_max() as WitnessId;
     let lane_bytes = actions_per_s * 3 / 5 / 64 * 131;
@@ -121,7 +122,7 @@ fn withheld(actions_per_s: usize, batch_bytes: usize) -> (usize, u64) {
         scene.lanes[usize::from(batch.lane)].hold(batch.clone(), 0);
     }
     chains.truncate(cheat_count.into());
-    claim(&mut scene, &chains);
+    claim(&mut scene, &chains, claimer_count);
     // No batch has settled, since the claims are as new as the proposal.
     let now = Now { instant: Instant::default(), wall: UnixMs(600) };
     let first = Cut::first(scene.founding.committees.founders());
@@ -132,7 +133,7 @@ fn withheld(actions_per_s: usize, batch_bytes: usize) -> (usize, u64) {
         chains.iter().zip(&cut.heads).map(|(all, last)| all[..last.height as usize].to_vec());
     let named = Vec::from_iter(named);
     let mut lanes = named.iter().cycle();
-    let arrivals = fetch(&mut voter, &named, |lane, _| {
+    let arrivals = fetch(&mut voter, &named, claimer_count, |lane, _| {
         let heads = lanes.next().unwrap().iter().map(|batch| batch.head);
         heads.filter(|head| !lane.knows(head)).collect()
     });
@@ -163,8 +164,19 @@ fn at_any_load_voters_fetch_what_an_honest_leader_names_in_time_for_their_votes(
     for (actions_per_s, batch_bytes) in
         [(75_000, 45_000), (200_000, 120_000), (400_000, 20_000), (400_000, 90_000)]
     {
-        let (byte_count, ms) = withheld(actions_per_s, batch_bytes);
-        assert!(byte_count > 2_000_000, "only {byte_count} bytes were withheld");
-        assert!(ms <= allowed_ms, "{byte_count} bytes took {ms} ms at {actions_per_s} a second");
+        for claimer_count in [43, 48, 55, 62] {
+            let (byte_count, ms) = withheld(actions_per_s, batch_bytes, claimer_count);
+            let case = (actions_per_s, batch_bytes, claimer_count);
+            println!("{case:?}: {byte_count} bytes took {ms} ms");
+            assert!(byte_count > 2_000_000, "only {byte_count} bytes were withheld");
+            assert!(ms <= allowed_ms, "{case:?}: {byte_count} bytes took {ms} ms");
+        }
     }
+}
+
+/// At 200,000 actions a second, the busiest honest lanes bring 1.4 times the median's 245 kB.
+#[test]
+fn a_few_voters_who_lag_keep_no_busy_lane_out_of_a_cut() {
+    let (byte_count, _) = withheld(200_000, 45_000, 59);
+    assert!(byte_count / 21 >= 343_000, "{byte_count}");
 }

@@ -62,12 +62,19 @@ struct Candidate {
     /// The bytes that passing it on could take.
     cost: usize,
     has_quorum: bool,
+    /// The witnesses who claim it beyond a quorum. Each is one more honest holder.
+    spare_holder_count: usize,
 }
 
 impl Candidate {
     /// The bytes that passing it on to one voter could take.
     fn copy_bytes(&self) -> usize {
         self.cost.min(self.batch.bytes.len())
+    }
+
+    /// What a sweep could take of it from the honest members of a bare quorum, of whom there are so many.
+    fn served_bytes(&self, honest_count: usize) -> usize {
+        self.copy_bytes() * honest_count / (honest_count + self.spare_holder_count)
     }
 
     /// The bytes that one relay could need.
@@ -130,7 +137,9 @@ impl Proposer<'_> {
         // Each cheat's lane has one honest holder's share, of which one sweep brings about half.
         let servable_bytes = self.founding.capacity().served_bytes() / 2;
         let usual_bytes = median_bytes * SWEPT_PERCENT_MAX / 100;
-        let swept_max = relayed_max.max(usual_bytes.min(servable_bytes) / caution);
+        let [swept_max, served_max] =
+            [usual_bytes, servable_bytes].map(|bytes| relayed_max.max(bytes / caution));
+        let honest_count = self.founding.quorum() - self.founding.faults_max();
 
         let mut named = vec![Vec::new(); branches.len()];
         let mut owed = vec![Vec::new(); branches.len()];
@@ -139,7 +148,8 @@ impl Proposer<'_> {
             let direct_count = affordable(&branch, cost_max, |it| it.cost);
             let relayed_count = affordable(&branch, relayed_cost_max, |it| it.cost)
                 .min(affordable(&branch, relayed_max, Candidate::relayed_bytes))
-                .min(affordable(&branch, swept_max, Candidate::copy_bytes));
+                .min(affordable(&branch, swept_max, Candidate::copy_bytes))
+                .min(affordable(&branch, served_max, |it| it.served_bytes(honest_count)));
             branch.truncate(direct_count.max(relayed_count));
             let is_relayed = relayed_count > direct_count;
             if is_relayed {
@@ -190,7 +200,15 @@ impl Proposer<'_> {
                 let is_allowed = fits(self.founding, &named, batch, room)
                     && (has_quorum || !needs_quorum)
                     && (cost == 0 || self.is_fetched);
-                is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost, has_quorum })
+                let spare_holder_count = holders.all.count().saturating_sub(self.founding.quorum());
+                let batch = batch.clone();
+                is_allowed.then_some(Candidate {
+                    batch,
+                    owed_to,
+                    cost,
+                    has_quorum,
+                    spare_holder_count,
+                })
             };
             let children = lane.children(at).filter_map(price);
             let Some(next) = children.min_by_key(|it| it.cost) else { return branch };

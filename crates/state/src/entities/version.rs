@@ -159,7 +159,9 @@ impl Shard {
             self.move_head(dependant?);
         }
         let (neighbour, mut patch) = self.links[number].step.take().expect("it is not the head");
-        if let Some(Link { step: Some(step), lacks_hashes, .. }) = dependant.map(|it| &mut self.links[it]) {
+        if let Some(Link { step: Some(step), lacks_hashes, .. }) =
+            dependant.map(|it| &mut self.links[it])
+        {
             step.0 = neighbour;
             step.1.absorb(&mut patch, !*lacks_hashes);
         }
