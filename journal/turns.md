@@ -3,7 +3,7 @@
 **Decision.** A module checks its fuel and marks its cards only where its flow needs that. An action allocates nothing unless it writes a page.
 A book's editions are one allocation, and pages are read ahead only while reads wait for the disk. No hash, fuel count or format changed.
 **Why.** Turns and reading ahead took 3.6 µs of a witness's 14.3 for each action of `box-record`, and the aim was half of that.
-**Result.** They take about 2.5 µs, by one run on a busy machine. **The aim of 1.7 is missed.** A third of the rest is the module's own code.
+**Result.** They take 2.6 and 2.7 µs, in two runs on a busy machine. **The aim of 1.7 is missed.** The largest part of the rest is the module's own code.
 
 ## How it was measured
 
@@ -25,7 +25,15 @@ and in brackets those of entities, scenes and hashing, which no change touched. 
 The order of verbs gained about 2%, which is within the noise. In one of three pairs, reusing memory made the whole tick 4% slower, and in another 2%.
 The shared cache line matters more with 8 threads: it was 0.18 µs in `box-record`. The editions had been [tried before](tick-budget.md#what-each-step-gained), when a gain of 1% could not be seen.
 
-In `box-record`, with all but the last row, the same functions took 2.8 µs where they had taken 3.6. That run's machine was busier: entities and scenes took 1.18 times as long, and signatures 1.06.
+In `box-record` each build ran once, and not in turn. The µs an action:
+
+| Build | Turns and reading ahead | Entities and scenes | Signatures |
+| --- | --- | --- | --- |
+| 3ed6f90e | 3.55 | 1.10 | 4.03 |
+| All but the last change | 2.72 | 1.12 | 4.29 |
+| All changes | 2.62 | 0.99 | 3.60 |
+
+Against the two unchanged columns, that is from 0.72 to 0.83 of the earlier time.
 
 ## Why the fuel is still exact
 
