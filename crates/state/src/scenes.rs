@@ -213,8 +213,7 @@ pub(crate) fn follow(
 /// Takes the sorted changes of each of some areas.
 fn next_scenes(tree: &Tree<Scene>, areas: &[&[SightChange]]) -> Vec<(Leaf<Scene>, SceneDelta)> {
     let leaves = Vec::from_iter(areas.iter().map(|changes| changes[0].leaf));
-    let olds = tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
-    let olds = Vec::from_iter(olds);
+    let olds = Vec::from_iter(tree.get_many(&leaves).iter().map(|old| old.unwrap_or(&NO_SCENE)));
     prefetch_starts(olds.iter().copied());
     olds.iter().copied().for_each(prefetch);
     prefetch_starts(areas.iter().copied().flatten().map(|change| change.sight));

@@ -3,7 +3,8 @@
 //! A tick is a dozen steps, each of which waits for the one before. Where a virtual machine's host is
 //! busy, a thread that has gone to sleep may take tens of milliseconds to wake. So a step is one flat list
 //! of tasks, and only the thread that began it must see its end. That thread does not sleep, and the
-//! others stay awake through a large tick if they have lately been slow to wake. `journal/barriers.md`
+//! others stay awake through a large tick if they have lately been slow to wake. A step whose
+//! tasks own what they read need not wait for a stalled thread at all (`repeating`). `journal/barriers.md`
 //! has the measurements.
 
 mod repeating;

@@ -114,11 +114,58 @@ fn a_reader_sees_only_its_own_value_while_other_threads_make_and_drop_others() {
 }
 
 #[test]
+fn contents_tell_what_changed_and_spoil_no_value_in_whatever_order_all_are_dropped() {
+    for seed in 0..8 {
+        let (mut random, mut held, mut saved) =
+            (Random(seed), vec![Modelled::default()], Vec::new());
+        for _ in 0..200 {
+            let parent = &held[random.below(held.len() as u32) as usize];
+            if random.below(8) == 0 {
+                saved.push((Contents::of(&parent.entities), parent.model.clone()));
+            }
+            held.push(parent.changed(&mut random));
+            while held.len() > 1 + random.below(8) as usize {
+                held.remove(random.below(held.len() as u32) as usize).check();
+            }
+            if saved.len() > 2 {
+                saved.remove(random.below(3) as usize);
+            }
+            let new = &held[held.len() - 1];
+            for (contents, model) in &saved {
+                let (mut model, mut lists) = (model.clone(), Vec::new());
+                contents.changes_in(&new.entities, (ENTITY_DEPTH, 0), |id, before, after| {
+                    let [old, new] =
+                        [before, after].map(|it| (it.record.to_vec(), it.pages.hash()));
+                    assert_eq!(model.insert(id, new).unwrap_or_default(), old);
+                    lists.extend(
+                        (!after.pages.is_shared_with(before.pages)).then(|| after.pages.hash()),
+                    );
+                });
+                assert!(
+                    ids().iter().all(|id| model.remove(id).unwrap_or_default() == new.get(*id))
+                );
+                assert!(contents.new_pages_in(&new.entities).iter().map(Pages::hash).eq(lists));
+            }
+        }
+    }
+}
+
+#[test]
+fn contents_keep_one_old_copy_of_each_record_and_no_old_hash() {
+    let first = rewrite(&Entities::default(), 0);
+    let _contents = Contents::of(&first);
+    let newest = (1..20).fold(first, |entities, round| rewrite(&entities, round));
+    assert_eq!(newest.shard_of(0).old_record_count(), 100);
+    assert_eq!(newest.shard_of(0).old_hash_count(), 0);
+}
+
+fn rewrite(entities: &Entities, round: u8) -> Entities {
+    let entity = |id| (id, Entity { record: [round].into(), ..Entity::default() });
+    entities.with((0..100).map(entity).collect(), &Threads::ONE)
+}
+
+#[test]
 fn a_value_that_is_held_for_long_keeps_one_old_copy_of_each_entity_and_then_none() {
-    let rewrite = |entities: &Entities, round: u8| {
-        let entity = |id| (id, Entity { record: [round].into(), ..Entity::default() });
-        entities.with((0..100).map(entity).collect(), &Threads::ONE)
-    };
     let pinned = rewrite(&Entities::default(), 0);
     let newest = (1..200).fold(pinned.clone(), |entities, round| rewrite(&entities, round));
     drop(rewrite(&newest, 255));

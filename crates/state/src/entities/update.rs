@@ -2,10 +2,7 @@
 //! they fill the vector lanes. A shard is locked against readers only while they are copied in.
 
 use super::{
-    Entities, SHARD_IDS, SHARD_LEVEL,
-    flat::node_key,
-    patch::Sparse,
-    place, share_a_shard,
+    Entities, SHARD_IDS, SHARD_LEVEL, flat::node_key, patch::Sparse, place, share_a_shard,
     version::Version,
 };
 use crate::{
@@ -137,17 +134,17 @@ impl Entities {
         let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
         let locks = self.lock(&ids);
-        let olds = locks.iter().map(|(view, id)| view.entity(place(id)));
-        let olds = Vec::from_iter(olds);
+        let olds = Vec::from_iter(locks.iter().map(|(view, id)| view.entity(place(id))));
         prefetch_starts(olds.iter().map(|old| old.record));
         prefetch_starts(changes.iter().map(|change| change.record));
         prefetch_starts(changes.iter().filter_map(|change| change.pages));
         olds.iter().for_each(|old| old.pages.prefetch());
-        changes.iter().for_each(|change| _ = change.pages.map(Pages::prefetch));
+        changes.iter().filter_map(|change| change.pages).for_each(Pages::prefetch);
         for (at, (view, id)) in locks.iter().enumerate() {
             view.flat().prefetch_path(id, own_levels(changes, at));
         }
-        let mut ahead = olds.iter().zip(changes).map(|(old, new)| [old.record, new.record].map(prefetch));
+        let mut ahead =
+            olds.iter().zip(changes).map(|(old, new)| [old.record, new.record].map(prefetch));
         ahead.by_ref().take(AHEAD).for_each(drop);
         let mut admitted = Vec::with_capacity(changes.len());
         let mut parts = Vec::with_capacity(changes.len());
@@ -165,16 +162,13 @@ impl Entities {
     }
 
     /// For each shard that has changes, its new nodes and its root. `hashes` are the changed leaves.
-    fn hash_paths(
-        &self,
-        changes: &[Change],
-        mut hashes: Vec<Hash>,
-    ) -> Vec<(Sparse<Hash>, Hash)> {
+    fn hash_paths(&self, changes: &[Change], mut hashes: Vec<Hash>) -> Vec<(Sparse<Hash>, Hash)> {
         let shards = by_shard(changes).map(|own| {
             let node_count = (0..own.len()).map(|at| usize::from(own_levels(own, at))).sum();
             (self.shard_of(own[0].id).lock(), Sparse::with_capacity(node_count), own.len())
         });
-        let (mut shards, mut indexes) = (Vec::from_iter(shards), Vec::from_iter(changes.iter().map(|change| change.id)));
+        let (mut shards, mut indexes) =
+            (Vec::from_iter(shards), Vec::from_iter(changes.iter().map(|change| change.id)));
         let (mut families, mut parents) = (Vec::with_capacity(indexes.len()), indexes.clone());
         for level in 0..SHARD_LEVEL {
             let mut start = 0;

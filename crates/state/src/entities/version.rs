@@ -159,7 +159,9 @@ impl Shard {
             self.move_head(dependant?);
         }
         let (neighbour, mut patch) = self.links[number].step.take().expect("it is not the head");
-        if let Some(Link { step: Some(step), lacks_hashes, .. }) = dependant.map(|it| &mut self.links[it]) {
+        if let Some(Link { step: Some(step), lacks_hashes, .. }) =
+            dependant.map(|it| &mut self.links[it])
+        {
             step.0 = neighbour;
             step.1.absorb(&mut patch, !*lacks_hashes);
         }
@@ -308,5 +310,11 @@ impl Version {
     pub fn old_record_count(&self) -> usize {
         let shard = self.shard.read();
         shard.links.iter().filter_map(|link| Some(link.step.as_ref()?.1.records.count())).sum()
+    }
+
+    pub fn old_hash_count(&self) -> usize {
+        let shard = self.shard.read();
+        let patches = shard.links.iter().filter_map(|link| Some(&link.step.as_ref()?.1));
+        patches.map(|patch| patch.hashes.keys(0..u16::MAX).count()).sum()
     }
 }
