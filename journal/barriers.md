@@ -16,7 +16,7 @@ Beside a busy program each waking costs a time slice. [On a busy host](where-the
 | **Idle threads stay awake for as long as a waking lately took,** if that was over 4 ms | Built. On a quiet machine no thread spins |
 | **Fewer steps.** Changes and sights are dealt into shares that each task sorts for itself. Whoever ends the last public turn goes on with the serial part. Fading and the top of the entities' tree run beside other steps | Built: ten steps are left on the critical path |
 | A leader that spins, and does not offer its core to others | 395 and 438 ms against 372 and 397, on 4 shared cores. Not committed: it is one word in `work_while` |
-| Run a slow thread's task again on another | Not built. The step's data must outlive the slow thread, so the whole tick would have to be written as continuations |
+| Run a slow thread's task again on another | [Built later for scenes](after-the-turns.md#stalled-threads), and not here. The step's data must outlive the slow thread, so the whole tick would have to be written as continuations |
 | Run an action's own part when its batch arrives | Not built. It depends on the tick before and on the seed, which comes with the proposal |
 
 ## Runs
