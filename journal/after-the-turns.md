@@ -2,7 +2,7 @@
 
 **Decision.** The designs of entities, scenes and receipts stay. Memory is asked for in short loops, the store keeps no old hashes, and the step of scenes runs a stalled thread's task again. No hash and no format changed.
 **Why.** Sorting, entities, scenes, receipts and freeing took about 2.7 µs of the 14.3 that an action cost a witness in `box-record`, and checkpoints came on top. Most of it is waiting for memory.
-**Result.** They take 0.83 to 0.89 of their time in a benchmark of their own, and a checkpoint 0.7 to 0.9 in most runs.
+**Result.** They take 0.83 to 0.89 of their time in a benchmark of their own, and a checkpoint 0.86 to 0.92 in three runs of four.
 **Missed.** The aim was 0.6. Beside stalled cores a whole tick gains 4%, which is within its noise.
 
 ## How it was measured
@@ -23,7 +23,7 @@ The turns, which did not change, differed by up to 10% within a pair. So a step'
 | A checkpoint of 30 ticks | 0.244; 0.209; 0.195; 0.206 | 0.221; **0.239**; 0.180; 0.178 |
 | Turns | 1.65; 1.47; 1.34; 1.46 | 1.65; 1.61; 1.31; 1.49 |
 
-TRIAL
+One short `box-record` ran with these changes, while compilers took most of its cores: a tick's threads worked 400 ms and waited 2,618 ms for a core. Seven ticks were late, so it failed, and its times say nothing. It was not repeated.
 
 ## What each change gained
 
@@ -37,6 +37,9 @@ Each pair is 3ed6f90e and the first build that had the change.
 | A checkpoint finds new pages without reading records (fc4f7104) | 0.253 → 0.201; 0.248 → 0.202; 0.230 → 0.245 |
 | The store holds its last checkpoint without hashes (59912851) | 0.150 → 0.104; 0.160 → 0.108 |
 | Starts of values are asked for in short loops, and paths are hashed without branches (0eb17625) | Entities 0.588 → 0.533; 0.676 → 0.616. Scenes, with cc0447bb, 0.471 → 0.408; 0.545 → 0.492. Dropping them 0.096 → 0.077; 0.110 → 0.093 |
+
+The store's version without hashes had a bug at first. It could take the place of a shard's newest version that nobody held, and readers then looped for ever.
+`contents_tell_what_changed_and_spoil_no_value_in_whatever_order_all_are_dropped` hung on that, and no older test did.
 
 **Wrong guess:** that a prefetch is free if there is work to do meanwhile. In 2 GB of huge pages, one to a random address held up the work around it for about 130 ns, and for 300 ns in small pages.
 In a loop of nothing else it cost 6 and 30 ns. Probably it cannot retire before its page is found. Yet asking for whole records in one burst cost 0.1 µs more than asking eight ahead, so only the starts go first.
@@ -69,7 +72,7 @@ Four threads were pinned to four cores. On each core a real-time program spun fo
 | Whole tick | 161; 167; 146; 142; 179; 163; 169; 156; 175 | 145; 156; 157; 145; 176; 134; 182; 151; 152 |
 
 The quiet run and the first two had a fixed patience. It now grows with a task's size, or one crowded area would always run twice. With a quarter of the time gone, the least is 19 ms for scenes and 130 for the tick.
-So the step loses nothing to its barrier any more, but it is the only such step. The others take 77 ms for turns against 52 when quiet, and 37 for entities against 22.
+So the step loses little to its barrier now, but it is the only such step. The others take 77 ms for turns against 52 when quiet, and 37 for entities against 22.
 
 | Step | Why its tasks are not repeated |
 | --- | --- |

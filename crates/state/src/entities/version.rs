@@ -120,7 +120,11 @@ impl Shard {
     }
 
     fn add(&mut self, link: Link) -> usize {
-        let free = self.links.iter().position(|link| !link.is_held && link.step.is_none());
+        // The head has no step either, and may be needed although nobody holds it.
+        let is_free = |&number: &usize| {
+            number != self.head && !self.links[number].is_held && self.neighbour(number).is_none()
+        };
+        let free = (0..self.links.len()).find(is_free);
         let number = free.unwrap_or_else(|| {
             self.links.push(Link::default());
             self.links.len() - 1
