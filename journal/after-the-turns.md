@@ -23,7 +23,9 @@ The turns, which did not change, differed by up to 10% within a pair. So a step'
 | A checkpoint of 30 ticks | 0.244; 0.209; 0.195; 0.206 | 0.221; **0.239**; 0.180; 0.178 |
 | Turns | 1.65; 1.47; 1.34; 1.46 | 1.65; 1.61; 1.31; 1.49 |
 
-One short `box-record` ran with these changes, while compilers took most of its cores: a tick's threads worked 400 ms and waited 2,618 ms for a core. Seven ticks were late, so it failed, and its times say nothing. It was not repeated.
+One short `box-record` ran with these changes, while compilers took most of its cores: a tick's threads worked 400 ms and waited 2,618 ms for a core. Seven ticks were late, so it failed, and its times say nothing.
+A second, on a quieter machine, kept every promise. Against one earlier run of 3ed6f90e, execution took 4.55 µs an action and not 5.21, with signatures at 4.06 and 4.03 and the turns unchanged.
+It ended no sooner, in 91 ms against 88, and its threads waited 94 ms for cores against 55. Dropping old ticks took 0.23 µs against 0.20. Checkpoints and spills took 0.39 against 0.03, which we put down to a checkpoint in its measured seconds.
 
 ## What each change gained
 
