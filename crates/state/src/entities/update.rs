@@ -134,13 +134,12 @@ impl Entities {
         let ids = Vec::from_iter(changes.iter().map(|change| change.id));
         assert!(ids.is_sorted_by(|a, b| a < b), "ids rise strictly");
         let locks = self.lock(&ids);
-        let olds = locks.iter().map(|(view, id)| view.entity(place(id)));
-        let olds = Vec::from_iter(olds);
+        let olds = Vec::from_iter(locks.iter().map(|(view, id)| view.entity(place(id))));
         prefetch_starts(olds.iter().map(|old| old.record));
         prefetch_starts(changes.iter().map(|change| change.record));
         prefetch_starts(changes.iter().filter_map(|change| change.pages));
         olds.iter().for_each(|old| old.pages.prefetch());
-        changes.iter().for_each(|change| _ = change.pages.map(Pages::prefetch));
+        changes.iter().filter_map(|change| change.pages).for_each(Pages::prefetch);
         for (at, (view, id)) in locks.iter().enumerate() {
             view.flat().prefetch_path(id, own_levels(changes, at));
         }
