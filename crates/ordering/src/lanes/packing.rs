@@ -9,7 +9,7 @@
 use super::{BATCHES_MAX, Batch};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::{Buf, Bytes};
-use commonware_codec::{ReadExt, Write, varint::UInt};
+use commonware_codec::{Copying, ReadExt, Write, varint::UInt};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{EpochFounding, WitnessId, decode, decode_first, encode};
 use std::{
@@ -212,7 +212,7 @@ impl Unpacker {
                 if !self.covers(version) {
                     return self.keep(version, rest, now);
                 }
-                self.unpack(version, rest).map(|batch| vec![batch])
+                self.unpack(version, &rest).map(|batch| vec![batch])
             }
         };
         Received::Batches(batches.unwrap_or_else(|| vec![message]))
@@ -248,7 +248,7 @@ impl Unpacker {
         self.version = version;
         for (version, packed) in std::mem::take(&mut self.waiting) {
             if self.covers(version) {
-                batches.push(self.unpack(version, packed)?);
+                batches.push(self.unpack(version, &packed)?);
             }
         }
         Some(batches)
@@ -261,14 +261,26 @@ impl Unpacker {
         self.signers.get_mut(slot)
     }
 
-    fn unpack(&mut self, version: Version, mut packed: Bytes) -> Option<Bytes> {
-        fn number(packed: &mut Bytes) -> Option<u64> {
-            UInt::<u64>::read(packed).ok().map(|number| number.0)
+    fn unpack(&mut self, version: Version, mut packed: &[u8]) -> Option<Bytes> {
+        /// Nearly all have one or two bytes, for which the library's reader is several times slower.
+        #[inline(always)]
+        fn number(packed: &mut &[u8]) -> Option<u64> {
+            let (number, rest) = match *packed {
+                [low @ ..0x80, rest @ ..] => (u64::from(*low), rest),
+                [low, high @ 1..0x80, rest @ ..] => {
+                    (u64::from(low & 0x7f) | u64::from(*high) << 7, rest)
+                }
+                _ => {
+                    let mut rest = Copying(packed);
+                    (UInt::<u64>::read(&mut rest).ok()?.0, rest.0)
+                }
+            };
+            *packed = rest;
+            Some(number)
         }
-        fn copy(packed: &mut Bytes, byte_count: usize, batch: &mut Vec<u8>) -> Option<()> {
-            batch.extend_from_slice(packed.get(..byte_count)?);
-            packed.advance(byte_count);
-            Some(())
+        #[inline(always)]
+        fn copy(packed: &mut &[u8], byte_count: usize, batch: &mut Vec<u8>) -> Option<()> {
+            packed.split_off(..byte_count).map(|bytes| batch.extend_from_slice(bytes))
         }
         // The dictionary may be newer than the batch, and then has its entries already.
         let is_next = version.entry_count == self.version.entry_count;
@@ -407,6 +419,16 @@ mod tests {
         let (whole, packed) = link.seal_as(0..count as u32, |action| {
             action.body.sequence = u64::MAX;
             action.body.expiry = Tick(u64::from(action.citizen % 2) << 63);
+        });
+        assert_eq!(link.deliver(packed).0, [whole]);
+    }
+
+    #[test]
+    fn numbers_of_every_length_are_rebuilt() {
+        let mut link = Link::new();
+        let (whole, packed) = link.seal_as(0..128, |action| {
+            let number = (1 << (action.citizen / 2)) - u64::from(action.citizen % 2);
+            (action.body.sequence, action.body.expiry) = (number, Tick(number));
         });
         assert_eq!(link.deliver(packed).0, [whole]);
     }
