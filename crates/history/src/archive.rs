@@ -194,8 +194,8 @@ pub(crate) fn inputs_name(world: &Hash, tick: Tick) -> String {
 pub(crate) struct Stored {
     stretch: Stretch,
     /// `None` for a plain segment.
-    tables: Option<Bytes>,
-    entries: Vec<Bytes>,
+    pub tables: Option<Bytes>,
+    pub entries: Vec<Bytes>,
 }
 
 impl Stored {

@@ -108,9 +108,8 @@ impl History {
             }
             certificates.push(certificate);
             shared.pay(&mut budget, bytes.len() + TICK_COST_BYTES).await;
-            let push = move || {
-                packer.push_encoded(&[], &bytes).map(|()| (packer, ROUND_TRIP.hash(&bytes)))
-            };
+            let push =
+                move || packer.push_encoded(&bytes).map(|()| (packer, ROUND_TRIP.hash(&bytes)));
             let hash;
             (packer, hash) = shared.tasks.compute(push).await?;
             hashes.push(hash);

@@ -2,7 +2,9 @@
 //! and certificate. So unpacking gives the very frame that the log held, and its checksum tests that.
 
 use crate::pack::{Packer, Tables};
-use crate::segment::{self, CHAPTER_TICKS, FRAME_HEAD_BYTES, Frame, Kind, MAGIC_BYTES, Span};
+use crate::segment::{
+    self, CHAPTER_TICKS, FRAME_HEAD_BYTES, Frame, Kind, MAGIC_BYTES, Parts, Span,
+};
 use bytes::Bytes;
 use hollowmere_protocol::{Certificate, Hash, Tick, decode_first};
 use object_store::PutPayload;
@@ -28,14 +30,17 @@ impl PackedBuilder {
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<(), Unpackable> {
-        let tick = frame.tick;
+        self.push_parts(&frame.parts().ok_or(Unpackable(frame.tick))?)
+    }
+
+    pub fn push_parts(&mut self, parts: &Parts) -> Result<(), Unpackable> {
+        let Parts { tick, ref head, ref inputs, ref outcomes } = *parts;
         if self.span.is_some_and(|it| it.last.next() != tick || tick.is_multiple_of(CHAPTER_TICKS))
         {
             self.seal()?;
         }
         self.span.get_or_insert(Span { first: tick, last: tick, kind: Kind::Packed }).last = tick;
-        let (head, ..) = split_entry(&frame.bytes).ok_or(Unpackable(tick))?;
-        self.packer.push_encoded(head, &frame.record_bytes()).ok_or(Unpackable(tick))
+        self.packer.push_split(tick, [head, inputs, outcomes]).ok_or(Unpackable(tick))
     }
 
     pub fn is_full(&self) -> bool {
@@ -112,7 +117,7 @@ fn frame_bytes(entry: &[u8]) -> Option<usize> {
     FRAME_HEAD_BYTES.checked_add(u32::from_le_bytes(*entry.first_chunk()?) as usize)
 }
 
-/// Splits a frame or an entry after its certificate, and names its tick.
+/// Splits an entry after its certificate, and names its tick.
 fn split_entry(entry: &[u8]) -> Option<(&[u8], Tick, &[u8])> {
     let mut rest = entry.get(FRAME_HEAD_BYTES..)?;
     let certificate: Certificate = decode_first(&mut rest).ok()?;

@@ -2,12 +2,12 @@
 //!
 //! A file stays for hours after it was archived, and meanwhile a segment can vanish or rot, at every
 //! witness alike. So the file and its ticks in the archive are both read again just before it goes.
+//! [Fingerprints](crate::fingerprint) make that cheap. Without them, or where they differ, the frames are compared.
 
-use crate::Shared;
 use crate::archive::ArchiveError;
 use crate::log::{LogFile, Stage};
-use crate::seal;
 use crate::segment::{CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX};
+use crate::{Shared, fingerprint, seal};
 use commonware_runtime::Error;
 use hollowmere_protocol::Founding;
 use std::time::Duration;
@@ -21,12 +21,18 @@ pub(crate) async fn run(shared: &Shared, keep_bytes: u64) -> bool {
         let dropped = shared.inventory.lock().dropped.clone();
         let Some(number) = shared.log.lock().spare_file(keep_bytes, &dropped) else { return true };
         let Some(file) = reopen(shared, number).await else { continue };
-        let Some((scanned, mut frames)) = seal::scan_file(shared, number, file).await else {
-            continue;
-        };
-        frames.retain(|frame| !dropped.contains(frame.tick));
-        let found = is_archived(shared, &frames).await;
-        if scanned.stage != Stage::Archived || !matches!(found, Ok(true)) {
+        let mut found = is_as_packed(shared, number, &file).await;
+        if let Ok(false) = found {
+            let Some((scanned, mut frames)) = seal::scan_file(shared, number, file).await else {
+                continue;
+            };
+            frames.retain(|frame| !dropped.contains(frame.tick));
+            found = is_archived(shared, &frames).await;
+            found = found.map(|is_found| is_found && scanned.stage == Stage::Archived);
+        } else {
+            drop(file);
+        }
+        if !matches!(found, Ok(true)) {
             let error = found.err().map(tracing::field::display);
             tracing::warn!(number, error, "the archive does not give a history file's ticks");
             shared.log.lock().files.entry(number).and_modify(|file| file.stage = Stage::Full);
@@ -54,6 +60,11 @@ async fn reopen(shared: &Shared, number: u64) -> Option<LogFile> {
     let file = LogFile { file, bytes: length.min(SEGMENT_BYTES_MAX), stage: Stage::Archived };
     log.files.insert(number, file.clone());
     Some(file)
+}
+
+async fn is_as_packed(shared: &Shared, number: u64, file: &LogFile) -> Result<bool, ArchiveError> {
+    let Some(prints) = shared.log.lock().packed_as.remove(&number) else { return Ok(false) };
+    Ok(fingerprint::fill(&prints, file).await && fingerprint::are_stored(&prints, shared).await?)
 }
 
 /// The ticks may have moved to other segments, as when their chapter was packed.

@@ -37,7 +37,26 @@ pub(crate) struct Frame {
 
 /// A record's inputs and outcomes, encoded: all of it that is known before its certificate.
 #[derive(Clone)]
-pub struct Draft(pub(crate) Bytes, Option<Arc<HashedAhead>>);
+pub struct Draft {
+    pub(crate) bytes: Bytes,
+    outcomes_at: usize,
+    hashed: Option<Arc<HashedAhead>>,
+}
+
+/// A frame, cut up as a pack takes it.
+pub(crate) struct Parts {
+    pub tick: Tick,
+    /// The length, the checksum and the certificate.
+    pub head: Bytes,
+    pub inputs: Bytes,
+    pub outcomes: Bytes,
+}
+
+impl Parts {
+    pub fn frame_bytes(&self) -> usize {
+        self.head.len() + self.inputs.len() + self.outcomes.len()
+    }
+}
 
 impl Draft {
     pub fn new(inputs: &Inputs, outcomes: &[Option<Bytes>]) -> Self {
@@ -54,32 +73,43 @@ impl Draft {
         let results = outcomes.iter().map(|it| it.map_or(1, |outcome| 5 + outcome.len()));
         let rest = encode(&(0u32, inputs.seed(), 0u32)).len();
         let mut bytes = Vec::with_capacity(actions.chain(results).sum::<usize>() + rest);
-        (inputs, outcomes).serialize(&mut bytes).expect("writing to memory cannot fail");
-        Self(bytes.into(), None)
+        inputs.serialize(&mut bytes).expect("writing to memory cannot fail");
+        let outcomes_at = bytes.len();
+        outcomes.serialize(&mut bytes).expect("writing to memory cannot fail");
+        Self { bytes: bytes.into(), outcomes_at, hashed: None }
     }
 
     /// Whether its checksum takes long enough to be worth [another thread](Self::hashed_ahead).
     pub fn is_long(&self) -> bool {
-        self.0.len() >= 512 << 10
+        self.bytes.len() >= 512 << 10
     }
 
     /// Does nearly all the work of its checksum, for which players would wait once the certificate has come.
     pub fn hashed_ahead(self, founding: &Founding, tick: Tick) -> Self {
-        let ahead = FRAME.hash_ahead(Self::head_bytes(founding, tick) - FRAME_HEAD_BYTES, &self.0);
-        Self(self.0, ahead.map(Arc::new))
+        let ahead =
+            FRAME.hash_ahead(Self::head_bytes(founding, tick) - FRAME_HEAD_BYTES, &self.bytes);
+        Self { hashed: ahead.map(Arc::new), ..self }
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
-        std::ptr::eq(&self.0[..], &other.0[..]) || self.0 == other.0
+        std::ptr::eq(&self.bytes[..], &other.bytes[..]) || self.bytes == other.bytes
     }
 
     /// What comes before it in its frame.
     pub(crate) fn head(&self, certificate: &Certificate) -> Vec<u8> {
         let certificate = encode(certificate);
-        let length = ((certificate.len() + self.0.len()) as u32).to_le_bytes();
-        let whole = || Hash(FRAME.hasher().update(&certificate).update(&self.0).finalize().into());
-        let checksum = self.1.as_ref().and_then(|it| it.finish(&certificate)).unwrap_or_else(whole);
+        let length = ((certificate.len() + self.bytes.len()) as u32).to_le_bytes();
+        let whole =
+            || Hash(FRAME.hasher().update(&certificate).update(&self.bytes).finalize().into());
+        let checksum =
+            self.hashed.as_ref().and_then(|it| it.finish(&certificate)).unwrap_or_else(whole);
         [&length, &checksum.0[..16], &certificate].concat()
+    }
+
+    pub(crate) fn parts(&self, tick: Tick, head: Bytes) -> Parts {
+        let (inputs, outcomes) =
+            (self.bytes.slice(..self.outcomes_at), self.bytes.slice(self.outcomes_at..));
+        Parts { tick, head, inputs, outcomes }
     }
 
     /// The same for every tick of one committee.
@@ -93,7 +123,7 @@ impl Draft {
 impl Frame {
     pub fn new(record: &TickRecord) -> Self {
         let draft = Draft::new(&record.inputs, &record.outcomes);
-        let bytes = [&draft.head(&record.certificate), &draft.0[..]].concat();
+        let bytes = [&draft.head(&record.certificate), &draft.bytes[..]].concat();
         Self { tick: record.tick(), bytes: bytes.into() }
     }
 
@@ -112,6 +142,14 @@ impl Frame {
 
     pub fn record_bytes(&self) -> Bytes {
         self.bytes.slice(FRAME_HEAD_BYTES..)
+    }
+
+    /// `None` if its record is malformed.
+    pub fn parts(&self) -> Option<Parts> {
+        let [certificate, inputs, outcomes] = split_record(&self.bytes[FRAME_HEAD_BYTES..])?;
+        let head = self.bytes.slice(..FRAME_HEAD_BYTES + certificate.len());
+        let [inputs, outcomes] = [inputs, outcomes].map(|it| self.bytes.slice_ref(it));
+        Some(Parts { tick: self.tick, head, inputs, outcomes })
     }
 
     pub fn certificate(&self) -> Option<Certificate> {

@@ -5,7 +5,7 @@ use super::shape::{EXPIRY_BASE_TICKS, Pattern, Shape};
 use crate::segment::{self, MAGIC_BYTES};
 use bytes::Bytes;
 use foldhash::HashMap;
-use hollowmere_protocol::{EntityId, Header, TickRecord, decode_first, encode};
+use hollowmere_protocol::{EntityId, Header, Tick, TickRecord, decode_first, encode};
 
 /// A pack is full once it holds so many bytes of inputs and outcomes, and its keys take under 4 bytes
 /// an action. A flood of new keys ends it at the larger size.
@@ -27,17 +27,29 @@ pub struct Packer {
 impl Packer {
     /// Takes the tick after the last. Panics unless it has one outcome for each action.
     pub fn push(&mut self, record: &TickRecord) {
-        self.push_encoded(&[], &encode(record)).expect("each action has its outcome");
+        self.push_encoded(&encode(record)).expect("each action has its outcome");
     }
 
-    /// The tick's entry starts with `head`. After `None`, for a malformed record, the packer is of no use.
-    pub(crate) fn push_encoded(&mut self, head: &[u8], record: &[u8]) -> Option<()> {
-        let [mut certificate, mut inputs, mut outcomes] = segment::split_record(record)?;
-        let tick = decode_first::<Header>(&mut certificate).ok()?.tick;
-        self.unpacked_bytes += inputs.len() + outcomes.len();
+    /// After `None`, for a malformed record, the packer is of no use.
+    pub(crate) fn push_encoded(&mut self, record: &[u8]) -> Option<()> {
+        let [mut certificate, inputs, outcomes] = segment::split_record(record)?;
+        self.push_split(
+            decode_first::<Header>(&mut certificate).ok()?.tick,
+            [&[], inputs, outcomes],
+        )
+    }
+
+    /// The same for a record that is split already. The tick's entry starts with `head`.
+    pub(crate) fn push_split(
+        &mut self,
+        tick: Tick,
+        [head, mut inputs, mut outcomes]: [&[u8]; 3],
+    ) -> Option<()> {
+        let record_bytes = inputs.len() + outcomes.len();
+        self.unpacked_bytes += record_bytes;
         let count = take_u32(&mut inputs).filter(|&it| take_u32(&mut outcomes) == Some(it))?;
         self.action_count += count as usize;
-        let mut out = Vec::with_capacity(head.len() + record.len() * 9 / 16);
+        let mut out = Vec::with_capacity(head.len() + record_bytes * 9 / 16);
         out.extend_from_slice(head);
         put(&mut out, count.into());
         let (mut last_citizen, mut rest) = (0, Vec::new());
@@ -120,7 +132,11 @@ struct Keys {
     all: Vec<Key>,
     sorted: Vec<EntityId>,
     cursor: usize,
+    /// Where the citizens that came since the last sort have their first keys.
+    newcomers: HashMap<EntityId, u32>,
+    /// Only for keys that are not their citizen's first.
     known: HashMap<(EntityId, [u8; 32]), (u32, u64)>,
+    /// How many of those each citizen has.
     counts: HashMap<EntityId, u32>,
 }
 
@@ -129,17 +145,22 @@ impl Keys {
     #[inline(always)]
     fn find_or_add(&mut self, citizen: EntityId, bytes: &[u8; 32], sequence: u64) -> (u32, u64) {
         self.cursor = super::tables::seek(&self.sorted, self.cursor, citizen);
-        match self.all.get(self.cursor) {
-            Some(key) if key.citizen == citizen && key.bytes == *bytes => {
-                (key.number, key.first_sequence)
-            }
-            _ => *self.known.entry((citizen, *bytes)).or_insert_with(|| {
-                let count = self.counts.entry(citizen).or_default();
-                let number = std::mem::replace(count, *count + 1);
-                self.all.push(Key { citizen, number, first_sequence: sequence, bytes: *bytes });
-                (number, sequence)
-            }),
+        let add_first = || {
+            self.all.push(Key { citizen, number: 0, first_sequence: sequence, bytes: *bytes });
+            self.all.len() as u32 - 1
+        };
+        let first = match self.sorted.get(self.cursor) {
+            Some(&found) if found == citizen => self.cursor,
+            _ => *self.newcomers.entry(citizen).or_insert_with(add_first) as usize,
+        };
+        if self.all[first].bytes == *bytes {
+            return (0, self.all[first].first_sequence);
         }
+        *self.known.entry((citizen, *bytes)).or_insert_with(|| {
+            let number = *self.counts.entry(citizen).and_modify(|count| *count += 1).or_insert(1);
+            self.all.push(Key { citizen, number, first_sequence: sequence, bytes: *bytes });
+            (number, sequence)
+        })
     }
 
     fn sort_if_due(&mut self) {
@@ -151,6 +172,7 @@ impl Keys {
     fn sort(&mut self) {
         self.all.sort_by_key(|key| (key.citizen, key.number));
         self.sorted = self.all.iter().map(|key| key.citizen).collect();
+        self.newcomers.clear();
     }
 }
 

@@ -176,3 +176,56 @@ fn the_log_neither_writes_over_nor_removes_the_files_of_a_disk_that_has_returned
         });
     }
 }
+
+/// Packs every file, and keeps it in the log for a while. The ticks 11 to 40 are archived.
+async fn keeping_packed(context: &Context, chain: &Chain, archive: &Archive) -> History {
+    let config = Config { pack_file_bytes: 0, keep_bytes: 60_000, ..chain.config("a", archive) };
+    let history = History::open(context.child("history"), config).await.unwrap();
+    chain.append(&history, 11..=40).await;
+    seconds(context, 70).await;
+    assert!(is_logged(context, 0).await);
+    history
+}
+
+#[test]
+fn a_packed_log_file_goes_only_while_its_tables_and_each_entry_are_as_they_were_written() {
+    let chain = &Chain::new(150, |_| 10);
+    for eighths in 1..=8 {
+        simulate(|context| async move {
+            let archive = Archive::memory();
+            let history = keeping_packed(&context, chain, &archive).await;
+            let flip = |bytes: &mut Vec<u8>| {
+                let at = bytes.len() * eighths / 8 - 1;
+                bytes[at] ^= 1;
+            };
+            edit(&archive, &segments(&archive).await[0], flip).await;
+            chain.append(&history, 41..=150).await;
+            seconds(&context, 300).await;
+            assert!(!is_logged(&context, 0).await, "the file stays for good");
+            assert_eq!(chain.absent(&history, 11..=150).await, NONE, "{eighths} eighths in");
+        });
+    }
+}
+
+#[test]
+fn a_packed_log_file_does_not_go_unread_once_its_name_leads_to_other_ticks() {
+    let chain = &Chain::new(150, |_| 10);
+    for is_longer in [false, true] {
+        simulate(|context| async move {
+            let mut returned = file_of(&context, chain, 1..=5).await;
+            let frame_bytes = returned.len() / 5;
+            let history = keeping_packed(&context, chain, &Archive::memory()).await;
+            let own = 20_000usize.div_ceil(frame_bytes) as u64;
+            if is_longer {
+                context.remove("returned", None).await.unwrap();
+                returned.splice(..0, file_of(&context, chain, 11..=10 + own).await);
+            } else {
+                returned.resize(own as usize * frame_bytes, 0);
+            }
+            put_file(&context, 0, returned).await;
+            chain.append(&history, 41..=150).await;
+            seconds(&context, 300).await;
+            assert_eq!(chain.absent(&history, 1..=5).await, NONE, "longer: {is_longer}");
+        });
+    }
+}
