@@ -82,7 +82,7 @@ pub(super) fn seek(sorted: &[EntityId], near: usize, citizen: EntityId) -> usize
         if (1..WINDOW).contains(&before_count) {
             return near + before_count;
         }
-        if window[0] == citizen && (near == 0 || sorted[near - 1] < citizen) {
+        if before_count == 0 && (near == 0 || sorted[near - 1] < citizen) {
             return near;
         }
     }
