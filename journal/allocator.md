@@ -33,6 +33,17 @@ The lab's benchmark of ticks, with `tikv_jemallocator::Jemalloc` as its global a
 Plain jemalloc was slower in all three. With huge pages it won twice and lost once, on a machine too noisy to decide. mimalloc stays, since the [bounds on memory](memory.md) were all measured with its way of giving memory back.
 The third row then lost [in a whole witness](record-load.md#runs) on a quiet machine, with 5.57 cores against 5.28.
 
+## mimalloc's options
+
+None is worth setting. The lab's benchmark of ticks, with 18,000 actions on 2 threads, ran with all five settings at once on each of three cores.
+
+| Processor ms a tick, with chores | |
+| --- | --- |
+| As shipped | 72.8, 72.7, 69.3 |
+| `page_reclaim_on_free` 1; -1 | 72.3, 72.9, 69.9; 71.4, 72.6, 68.5 |
+| `page_full_retain` 32 | 71.8, 71.6, 69.3. With -1, one other run took 40% longer and twice the memory |
+| `page_max_candidates` 0 | 72.4, 72.4, 66.9 |
+
 ## Bounds and safety
 
 A thread keeps at most 2 MB, and frees that when it ends. The depots hold at most 92 MB in all, and never give it back. A block that lies there also keeps mimalloc's page around it from being returned.

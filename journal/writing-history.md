@@ -21,4 +21,6 @@ The example appends without a pause, which reuses pages sooner than a witness do
 | Keep the frames in memory until they are archived | Saves one cached read and one hash, and needs a second way of sealing for a restart or a slow archive. Not built |
 | No read back | It is what lets a tick leave the log |
 
+The third [was built later](bytes-once.md), and the first was tried again.
+
 Filling holes and the scrub ran at 8 MiB/s, which history outgrows from 57,000 actions a second. They now run at that much above the growth of the newest 16 ticks.
