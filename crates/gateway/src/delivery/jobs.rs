@@ -5,7 +5,7 @@ use super::{
     round::Visited,
     scheduler::{Class, Job, Turn},
     stream::{State, Stop, Stream},
-    warming::{lock_together, warm},
+    warming::{self, warm},
 };
 use crate::{Frame, Pace, Ticks, broadcast::Snapshot, limits::UPDATE_BYTES};
 use hollowmere_host::time::Instant;
@@ -17,8 +17,6 @@ use std::{
 
 /// A frame is cut if it is longer than so many of the link's pieces.
 const PIECES_AT_ONCE: u64 = 3;
-/// Enough to overlap the waits for memory, and few enough to stay in the processor's cache.
-const GROUP_MAX: usize = 16;
 
 /// What one step may write, and has written.
 struct Pen<'a> {
@@ -27,13 +25,6 @@ struct Pen<'a> {
     limit: usize,
     written: u64,
     now: Instant,
-}
-
-impl Pen<'_> {
-    /// What is left of a round's piece.
-    fn room(&self) -> u64 {
-        (self.limit as u64 / PIECES_AT_ONCE).saturating_sub(self.written)
-    }
 }
 
 impl Delivery {
@@ -71,12 +62,16 @@ impl Delivery {
     fn visit_some(&self, began: Instant, streams: Vec<Arc<Stream>>, pen: &mut Pen) -> usize {
         let (mut visited, mut updates) = (Visited::default(), 0);
         let (count, mut streams) = (streams.len(), streams.into_iter());
-        while pen.room() > 0 && streams.len() > 0 {
-            let likely = pen.room().div_ceil(UPDATE_BYTES) as usize;
-            let group = &streams.as_slice()[..likely.min(GROUP_MAX).min(streams.len())];
-            let (stream_count, update_count) = self.visit_group(group, &mut visited, pen);
-            streams.nth(stream_count - 1);
-            updates += update_count;
+        let (piece_bytes, mut warm_count) = (pen.limit as u64 / PIECES_AT_ONCE, 0);
+        while pen.written < piece_bytes && streams.len() > 0 {
+            if warm_count == 0 {
+                let likely = (piece_bytes - pen.written).div_ceil(UPDATE_BYTES) as usize;
+                warm_count = likely.min(warming::STREAMS_MAX).min(streams.len());
+                warm(&streams.as_slice()[..warm_count], &pen.ticks);
+            }
+            let stream = streams.next().expect("one is left");
+            updates += self.visit(&stream, &mut visited, pen);
+            warm_count -= 1;
         }
         self.counters.updates.fetch_add(updates, Relaxed);
         self.spend(pen.written, pen.now);
@@ -90,47 +85,12 @@ impl Delivery {
         count
     }
 
-    /// Makes the first few streams' frames and then writes them, since a write drives the code that makes one out of the
-    /// processor's caches. Returns how many streams that were, at least one, and how many updates they were given.
-    fn visit_group(
-        &self,
-        group: &[Arc<Stream>],
-        visited: &mut Visited,
-        pen: &mut Pen,
-    ) -> (usize, u64) {
-        let states = lock_together(group);
-        warm(&states, &pen.ticks);
-        let (mut room, mut made) = (pen.room(), Vec::with_capacity(states.len()));
-        let (mut count, mut updates) = (0, 0);
-        for (stream, mut state) in group.iter().zip(states) {
-            if state.outbox.ended().is_none() && state.outbox.is_empty() {
-                pen.frame = Frame::raw(Vec::with_capacity(UPDATE_BYTES as usize));
-                let (update_count, stop) = self.visit(stream, &mut state, visited, pen);
-                room = room.saturating_sub(pen.frame.len() as u64);
-                updates += update_count;
-                made.push((stream, state, std::mem::take(&mut pen.frame), stop));
-            }
-            count += 1;
-            if room == 0 {
-                break;
-            }
+    /// Returns how many updates the stream was given.
+    fn visit(&self, stream: &Arc<Stream>, visited: &mut Visited, pen: &mut Pen) -> u64 {
+        let (state, recent) = (&mut *stream.state.lock(), &*pen.ticks.recent);
+        if state.outbox.ended().is_some() || !state.outbox.is_empty() {
+            return 0;
         }
-        for (stream, mut state, frame, stop) in made {
-            pen.frame = frame;
-            self.send(stream, &mut state, stop, pen);
-        }
-        (count, updates)
-    }
-
-    /// Fills the pen's frame. Returns how many updates the stream was given, and what it needs next.
-    fn visit(
-        &self,
-        stream: &Stream,
-        state: &mut State,
-        visited: &mut Visited,
-        pen: &mut Pen,
-    ) -> (u64, Stop) {
-        let recent = &*pen.ticks.recent;
         state.session.keep_up(recent);
         state.push_postponed(&mut pen.frame);
         let (before, half_tick) = (pen.frame.len(), self.feed.founding().tick_length() / 2);
@@ -158,7 +118,8 @@ impl Delivery {
             let heartbeat = state.session.heartbeat(recent);
             state.push(&mut pen.frame, heartbeat);
         }
-        (count, stop)
+        self.send(stream, state, stop, pen);
+        count
     }
 
     fn trail(&self, state: &mut State, frame: &mut Frame, recent: &dyn Ticks) -> u64 {

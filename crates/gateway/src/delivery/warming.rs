@@ -1,30 +1,26 @@
 //! Brings what the next few updates are made of into the processor's cache.
 //!
 //! An update is copied from about fifty places that this thread has not read before. One after another, each wait for
-//! memory is paid in full. A short loop that only reads them waits for many at once.
+//! memory is paid in full. A short loop that only reads them waits for many at once. Nothing here changes anything.
 
-use super::{Stream, stream::State};
-use crate::broadcast::Snapshot;
-use parking_lot::MutexGuard;
+use super::Stream;
+use crate::{Session, broadcast::Snapshot};
 use std::{hint::black_box, sync::Arc};
 
-/// The first stream's state, and those after it that are free. Only the first is waited for, since two rounds may hold
-/// the same streams in different orders.
-pub(super) fn lock_together(streams: &[Arc<Stream>]) -> Vec<MutexGuard<'_, State>> {
-    streams.iter().for_each(|stream| _ = black_box(stream.state.is_locked()));
-    let mut states = Vec::with_capacity(streams.len());
-    states.push(streams[0].state.lock());
-    states.extend(streams[1..].iter().map_while(|stream| stream.state.try_lock()));
-    states
-}
+/// Enough to overlap the waits, and few enough to stay in the cache while the kernel writes.
+pub(super) const STREAMS_MAX: usize = 16;
 
 /// For streams that are about to be sent the newest tick.
-pub(super) fn warm(states: &[MutexGuard<State>], ticks: &Snapshot) {
-    states.iter().for_each(|state| state.outbox.warm());
+pub(super) fn warm(streams: &[Arc<Stream>], ticks: &Snapshot) {
     let newest = ticks.recent.newest_tick().and_then(|tick| ticks.recent.get(tick));
     let Some((proofs, changes)) = newest.and_then(|it| Some((it, it.changes()?))) else { return };
-    let (mut areas, tick) = (Vec::with_capacity(9 * states.len()), changes.header().tick);
-    states.iter().for_each(|state| areas.extend_from_slice(state.session.warm(tick)));
+    streams.iter().for_each(|stream| _ = black_box(stream.state.is_locked()));
+    let states = Vec::from_iter(streams.iter().filter_map(|stream| stream.state.try_lock()));
+    states.iter().for_each(|state| state.outbox.warm());
+    let mut areas = Vec::with_capacity(9 * states.len());
+    let held = |session: &Session| areas.extend_from_slice(session.warm(changes.header().tick));
+    states.iter().map(|state| &state.session).for_each(held);
+    drop(states);
 
     let broadcast = ticks.broadcast(changes);
     areas.retain(|area| broadcast.scenes.has(area.leaf()));
