@@ -113,4 +113,4 @@ In one profile the module's own code took about twice the time of the native rul
 ## What is left
 
 An independent attempt to make two witnesses differ found three ways to halt a world, all now closed: the bound on compiling, [the service unit](module-votes.md#compiling), and a version number of 4 billion, through which each tick searched for a migration for 35 s. Versions now end at 4,096.
-Nothing has run on ARM or on a second version of Wasmtime.
+[ARM gives the same results](bugs/modules-were-untried-on-arm.md), under an emulator. Nothing has run on a second version of Wasmtime.
