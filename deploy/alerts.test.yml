@@ -13,9 +13,9 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: page }
-            exp_annotations: { summary: "A write to the state or the log does not end." }
+            exp_annotations: { summary: "A write to the state, the log or the key's folder does not end." }
           - exp_labels: { instance: b, job: hollowmere, severity: page }
-            exp_annotations: { summary: "A write to the state or the log does not end." }
+            exp_annotations: { summary: "A write to the state, the log or the key's folder does not end." }
 
   - interval: 1m
     input_series:

@@ -139,9 +139,9 @@ groups:
         annotations: { summary: "The witness started again after a disk error." }
 
       - alert: HollowmereDiskHung
-        expr: hollowmere_checkpoint_running_seconds > 60 or hollowmere_log_write_running_seconds > 10
+        expr: hollowmere_checkpoint_running_seconds > 60 or hollowmere_log_write_running_seconds > 10 or hollowmere_key_note_lag_seconds > 60
         labels: { severity: page }
-        annotations: { summary: "A write to the state or the log does not end." }
+        annotations: { summary: "A write to the state, the log or the key's folder does not end." }
 
       - alert: HollowmereDiskFilling
         expr: predict_linear(hollowmere_disk_free_bytes[1h], 86400) < 0 or hollowmere_disk_free_bytes < 2e9

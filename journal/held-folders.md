@@ -20,7 +20,7 @@ The losers were judged by reading. None was built.
 
 We meant to delete the check of the log's and the state's paths, which runs twice a second. It no longer keeps any file in its place, but it is how a node notices that its log was deleted, or that the true disk was mounted over a stand-in. A held folder shows neither.
 
-The notes beside the key, the index and `stopped-by-a-bug` as `doctor` reads it still go by their names.
+[The key's folder](bugs/the-keys-disk-is-not-held.md) was added later. The note of the mounts, the index and `stopped-by-a-bug` as `doctor` reads it still go by their names.
 
 ## Costs
 

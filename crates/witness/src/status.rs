@@ -10,6 +10,8 @@ const CLOCK_ERROR_MS_MAX: u64 = 250;
 const CHECKPOINT_S_MAX: u64 = 60;
 /// Likewise for a write to the log, which takes milliseconds.
 const LOG_WRITE_S_MAX: u64 = 10;
+/// No signature waits for the note, so it has as long as a checkpoint.
+const KEY_NOTE_LAG_S_MAX: u64 = CHECKPOINT_S_MAX;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -59,6 +61,9 @@ pub struct Status {
     /// For how long a write to the log's disk has been running. The program fills this in.
     #[serde(default)]
     pub log_write_s: u64,
+    /// For how long the newest tick could not be noted beside the key. The program fills this in.
+    #[serde(default)]
+    pub key_note_lag_s: u64,
     pub divergences: u32,
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
@@ -84,9 +89,20 @@ pub struct Names {
 }
 
 impl Status {
-    /// A sentence for the operator, if the disk of the log or the state fails or hangs.
+    /// A sentence for the operator, if the disk of the log, the state or the key fails or hangs.
     pub fn disk_error(&self) -> Option<String> {
-        self.log_error().or_else(|| self.restart_error.clone()).or_else(|| self.state_error())
+        let error = self.log_error().or_else(|| self.restart_error.clone());
+        error.or_else(|| self.state_error()).or_else(|| self.key_error())
+    }
+
+    fn key_error(&self) -> Option<String> {
+        let seconds = self.key_note_lag_s;
+        (seconds > KEY_NOTE_LAG_S_MAX).then(|| {
+            format!(
+                "no tick could be noted beside the key in {seconds} s: its disk hangs, fails or is not \
+                 mounted, so a restored log may pass for the true one"
+            )
+        })
     }
 
     pub fn log_error(&self) -> Option<String> {

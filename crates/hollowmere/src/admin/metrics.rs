@@ -268,6 +268,8 @@ impl Admin {
         scrape.gauge("checkpoint_running_seconds", help, status.checkpoint_s);
         let help = "For how long a write to the log's disk has been running";
         scrape.gauge("log_write_running_seconds", help, status.log_write_s);
+        let help = "For how long the newest tick could not be noted beside the key";
+        scrape.gauge("key_note_lag_seconds", help, status.key_note_lag_s);
         scrape.counter(
             "divergences",
             "Results that were not the quorum's",

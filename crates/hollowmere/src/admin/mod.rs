@@ -211,6 +211,7 @@ impl Admin {
         }
         status.restart_error = status.restart_error.map(|error| by_name(&error).into_owned());
         status.log_write_s = self.ties.health.log_write_s();
+        status.key_note_lag_s = self.ties.health.key_note_lag().map_or(0, |lag| lag.as_secs());
         // A node that cannot save falls behind, and waiting will not bring it back.
         if status.log_error().is_some()
             && matches!(status.phase, PhaseLabel::CatchingUp | PhaseLabel::Downloading)

@@ -5,7 +5,7 @@
 
 pub mod foreign;
 mod logs;
-mod names;
+pub(super) mod names;
 mod place;
 mod way;
 

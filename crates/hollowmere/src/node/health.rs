@@ -1,7 +1,8 @@
-//! How the log's disk and the archive are doing now.
+//! How the log's disk, the key's disk and the archive are doing now.
 //!
-//! A disk that hangs gives no error, and one that is not used gives none either. So each has a thread that
-//! keeps trying it, and what counts is the age of the oldest work that has not ended. No reader waits for a disk.
+//! A disk that hangs gives no error, and one that is not used gives none either. So the log and the archive have a
+//! thread that keeps trying them, and the key's disk gets a note in every tick. What counts is the age of the oldest work
+//! that has not ended. No reader waits for a disk.
 
 use std::{
     fs::{self, File},
@@ -27,6 +28,7 @@ const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Health {
     log_write_since: Mutex<Option<Instant>>,
+    key_note_behind_since: Mutex<Option<Instant>>,
     archive: Mutex<ArchiveHealth>,
 }
 
@@ -42,17 +44,17 @@ struct ArchiveHealth {
 impl Health {
     /// `folder` is the archive's, unless that is a bucket. The threads end once this is dropped.
     pub fn watch(
+        self: &Arc<Self>,
         log: PathBuf,
         archive: Archive,
         folder: Option<(PathBuf, Mounts)>,
-    ) -> io::Result<Arc<Self>> {
-        let (health, mut file) = (Arc::<Self>::default(), None);
-        repeat(Arc::downgrade(&health), LOG_PAUSE, move |it| it.try_the_log(&log, &mut file))?;
-        repeat(Arc::downgrade(&health), ARCHIVE_PAUSE, move |it| {
+    ) -> io::Result<()> {
+        let mut file = None;
+        repeat(Arc::downgrade(self), LOG_PAUSE, move |it| it.try_the_log(&log, &mut file))?;
+        repeat(Arc::downgrade(self), ARCHIVE_PAUSE, move |it| {
             it.archive.lock().handle_oldest_call(archive.oldest_call(), Instant::now());
             folder.iter().for_each(|(folder, mounts)| it.look_at_the_archive(folder, mounts));
-        })?;
-        Ok(health)
+        })
     }
 
     /// An error is for the log's own writes to meet.
@@ -78,6 +80,17 @@ impl Health {
     /// For how long a write to the log's disk has been running.
     pub fn log_write_s(&self) -> u64 {
         self.log_write_since.lock().map_or(0, |since| since.elapsed().as_secs())
+    }
+
+    /// A lag counts from its first moment, however many writes have failed since.
+    pub fn set_key_note_behind(&self, is_behind: bool) {
+        let mut since = self.key_note_behind_since.lock();
+        *since = is_behind.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// For how long the tick beside the key has waited for a write to succeed.
+    pub fn key_note_lag(&self) -> Option<Duration> {
+        self.key_note_behind_since.lock().map(|since| since.elapsed())
     }
 
     /// A sentence for the operator.

@@ -4,14 +4,85 @@ use std::{
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::Context;
 use hollowmere_client::durable;
+use hollowmere_history::HeldFolder;
 use hollowmere_protocol::{Hash, keys::PublicKey};
 use hollowmere_witness::KeyNote;
 
-use super::seal::Seal;
+use super::{folder::names, health::Health, seal::Seal};
+
+/// The folder of the notes and the seal, held open for the life of the process as the log's is.
+#[derive(Clone)]
+pub struct KeyFolder {
+    held: Arc<HeldFolder>,
+    name: PathBuf,
+    /// The file that was named to [`Self::hold`], by a path that stays in this folder.
+    pub file: PathBuf,
+}
+
+impl KeyFolder {
+    pub fn hold(file: &Path) -> anyhow::Result<Self> {
+        let name = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+        let held = HeldFolder::open(name)
+            .with_context(|| format!("cannot open the key's folder, {}", name.display()))?;
+        let (file, held) = (held.path().join(file.file_name().unwrap_or_default()), Arc::new(held));
+        names::keep(held.clone(), name);
+        Ok(Self { held, name: name.into(), file })
+    }
+
+    pub fn watched_tick(
+        &self,
+        world: Hash,
+        key: PublicKey,
+        health: Arc<Health>,
+    ) -> anyhow::Result<WatchedTick> {
+        let file = NoteFile::of_readable_tick(&self.file, world, key)?;
+        let exists = file.path.try_exists()?.into();
+        Ok(WatchedTick { file, folder: self.clone(), exists, health })
+    }
+
+    /// The next start goes by the name, and would find an old note in another folder.
+    fn check_name(&self) -> io::Result<()> {
+        let named = HeldFolder::identity(&fs::metadata(&self.name)?);
+        if named == HeldFolder::identity(&self.held.metadata()?) {
+            return Ok(());
+        }
+        let name = self.name.display();
+        Err(io::Error::other(format!("{name} is no longer the folder that the key was read from")))
+    }
+}
+
+/// The note of the newest tick, which tells [`Health`] for how long it has been behind.
+pub struct WatchedTick {
+    file: NoteFile,
+    folder: KeyFolder,
+    /// A folder that has never taken a note, such as a read-only one, has none that could fall behind.
+    exists: AtomicBool,
+    health: Arc<Health>,
+}
+
+impl KeyNote for WatchedTick {
+    fn read(&self) -> io::Result<Option<u64>> {
+        self.file.read()
+    }
+
+    fn write(&self, tick: u64) -> io::Result<()> {
+        self.health.set_key_note_behind(true);
+        let written = self.file.write(tick).and_then(|()| {
+            self.exists.store(true, Relaxed);
+            self.folder.check_name()
+        });
+        self.health.set_key_note_behind(written.is_err() && self.exists.load(Relaxed));
+        written
+    }
+}
 
 pub struct NoteFile {
     pub path: PathBuf,
@@ -86,24 +157,60 @@ mod tests {
         assert!(rotated.read().is_err());
     }
 
-    /// Known issue: see `journal/bugs/the-keys-disk-is-not-held.md`.
     #[test]
-    #[should_panic(expected = "the note went by the folder's name")]
-    fn known_issue_the_tick_beside_the_key_stays_in_the_keys_folder() {
+    fn the_tick_beside_the_key_stays_in_the_keys_folder_and_lags_while_that_is_away() {
         let home = tempfile::tempdir().unwrap();
         let (point, disk) = (home.path().join("key"), home.path().join("disk"));
         fs::create_dir(&point).unwrap();
-        let founding = TestCommittee::of(4).founding;
-        let key = founding.witnesses[0].ed25519;
-        let note = NoteFile::of_tick(&point.join("witness.key"), founding.id(), key);
+        let (folder, health) =
+            (KeyFolder::hold(&point.join("witness.key")).unwrap(), Arc::default());
+        let note =
+            folder.watched_tick(Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health)).unwrap();
         note.write(1).unwrap();
+        assert_eq!(health.key_note_lag(), None);
+
         // To a path, this is what an unmount does.
-        fs::rename(&point, disk).unwrap();
+        fs::rename(&point, &disk).unwrap();
         fs::create_dir(&point).unwrap();
-        note.write(2).unwrap();
+        let written = note.write(2);
         assert!(
             fs::read_dir(&point).unwrap().next().is_none(),
             "the note went by the folder's name"
         );
+        assert_eq!(note.read().unwrap(), Some(2));
+        assert!(written.is_err() && health.key_note_lag().is_some());
+
+        fs::rename(&disk, &point).unwrap();
+        note.write(3).unwrap();
+        assert_eq!(health.key_note_lag(), None);
+    }
+
+    #[test]
+    fn a_write_that_hangs_counts_as_a_lag_and_a_folder_that_never_took_a_note_does_not() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, health) = (KeyFolder::hold(&home.path().join("key")).unwrap(), Arc::default());
+        let note =
+            folder.watched_tick(Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health)).unwrap();
+        let path = note.file.path.clone();
+        fs::create_dir(&path).unwrap();
+        assert!(note.write(1).is_err());
+        assert_eq!(health.key_note_lag(), None);
+
+        // Opening a pipe waits for its reader.
+        fs::remove_dir(&path).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let writer = std::thread::spawn(move || note.write(2));
+        while health.key_note_lag().is_none() {
+            std::thread::yield_now();
+        }
+        fs::File::options()
+            .read(true)
+            .write(true)
+            .open(&path)
+            .map(|_reader| writer.join())
+            .unwrap()
+            .unwrap()
+            .unwrap();
+        assert_eq!(health.key_note_lag(), None);
     }
 }

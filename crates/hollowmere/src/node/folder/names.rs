@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 /// Never closed, so that no other file gets one of their numbers.
 static KEPT: RwLock<Vec<(Arc<HeldFolder>, String)>> = RwLock::new(Vec::new());
 
-pub(super) fn keep(folder: Arc<HeldFolder>, name: &Path) {
+pub fn keep(folder: Arc<HeldFolder>, name: &Path) {
     // A line of the log may be JSON.
     let name =
         name.to_string_lossy().replace(|it: char| it.is_control() || "\"\\".contains(it), "?");
