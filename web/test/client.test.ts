@@ -1152,6 +1152,43 @@ test("a witness that is cut off is not taken for a halted world though our budge
   expect([healths.includes("halted"), client.health]).toEqual([false, "live"]);
 });
 
+/** Makes the first gateways relays of one witness, and has the client try them in this order. */
+function asRelays(count: number): ScriptedWorld["witnesses"] {
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  vi.stubGlobal("fetch", async (url: string, question: { body: Uint8Array }) => {
+    const place = script.witnesses.findIndex((witness) => url === `${witness.url}/v1/status`);
+    return place < 0 ? script.fetch(url, question) : Response.json({ witness: Math.max(place, count - 1) });
+  });
+  return script.witnesses.slice(0, count);
+}
+
+test("the relays of a dead witness are no halted world to a waiter, but those of two are", async () => {
+  for (const witness of script.witnesses) witness.is = "full";
+  const relays = asRelays(2);
+  await play();
+  await pass(5);
+  for (const relay of relays) relay.is = "unsure";
+  for (const witness of script.witnesses.slice(2)) witness.is = "silent";
+  await pass(100);
+  expect(healths).not.toContain("halted");
+  for (const witness of script.witnesses) witness.is = "unsure";
+  await pass(200, { isHalted: true });
+  expect(client.health).toBe("halted");
+});
+
+test("nor are the relays of a witness that is cut off", async () => {
+  const relays = asRelays(4);
+  for (const id of [4, 5, 6]) script.witnesses.push({ ...relays[0]!, url: `http://w${id}`, is: "silent" });
+  script.world.gateways.add(script.witnesses.map(({ url }) => url));
+  await play();
+  await pass(3);
+  for (const relay of relays) relay.stuckAt = script.newest;
+  await pass(14);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(30);
+  expect([healths.includes("halted"), client.health]).toEqual([false, "live"]);
+});
+
 test("many runs on one key draw different numbers, and a key's numbers do not run out", async () => {
   await play();
   // Leaps of 24 bits would give about 75 pairs.

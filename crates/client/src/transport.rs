@@ -39,8 +39,14 @@ pub async fn connect(address: &str) -> Result<Socket, Error> {
 
 /// The seat that the gateway says it holds. A follower names none.
 pub(crate) async fn seat_at(address: &str) -> Option<WitnessId> {
-    let (_, response) = open(address).await.ok()?;
-    response.headers().get(api::WITNESS_HEADER)?.to_str().ok()?.parse().ok()
+    connect_to_seat(address).await.ok()?.1
+}
+
+/// Like [`connect`], with the seat that the gateway names.
+pub(crate) async fn connect_to_seat(address: &str) -> Result<(Socket, Option<WitnessId>), Error> {
+    let (socket, response) = open(address).await?;
+    let seat = response.headers().get(api::WITNESS_HEADER);
+    Ok((socket, seat.and_then(|it| it.to_str().ok()?.parse().ok())))
 }
 
 /// An id's record as some certified tick proves it, which may be an old one. Empty if the id is vacant.

@@ -1136,3 +1136,55 @@ fn an_action_that_is_signed_far_behind_counts_its_life_from_the_proved_present()
     town.people[0].client.handle_reached(newest, Now::on_one_clock(town.now));
     assert!(town.people[0].act(&say("hello"), town.now).unwrap().expiry >= newest + 20);
 }
+
+/// The first so many gateways are relays of one witness.
+fn town_with_relays(count: usize) -> Town {
+    let mut town = Town::new(7, 40, 1);
+    town.seats[..count].fill(0);
+    town
+}
+
+fn told_of_a_halt(town: &Town) -> usize {
+    town.people.iter().filter(|it| it.healths.contains(&Health::Halted)).count()
+}
+
+#[test]
+fn the_relays_of_a_witness_that_is_cut_off_are_not_taken_for_a_halted_world() {
+    for count in [2, 4] {
+        let mut town = town_with_relays(count);
+        town.run(3500);
+        town.moods[..count].fill(Mood::CutOff(town.stage.newest()));
+        town.run(10_000);
+        assert_eq!(told_of_a_halt(&town), 0, "{count} relays");
+    }
+}
+
+#[test]
+fn nor_are_those_of_a_dead_witness_by_players_in_line() {
+    for count in [2, 4] {
+        let mut town = town_with_relays(count);
+        town.moods.fill(Mood::Full(7));
+        town.moods[..count].fill(Mood::CatchingUp);
+        town.run(60_000);
+        assert_eq!(told_of_a_halt(&town), 0, "{count} relays");
+    }
+}
+
+#[test]
+fn players_behind_relays_are_still_told_of_a_true_halt() {
+    // A client that knows only one witness's relays first tries them all.
+    for (count, within_ms) in [(2, 15_000), (4, 15_000), (7, 90_000)] {
+        let mut town = town_with_relays(count);
+        town.run(3500);
+        town.halted_until = Millis::MAX;
+        town.run(within_ms);
+        assert_eq!(told_of_a_halt(&town), town.people.len(), "{count} relays");
+
+        let mut town = town_with_relays(count);
+        town.moods.fill(Mood::Full(7));
+        town.run(3500);
+        town.moods.fill(Mood::CatchingUp);
+        town.run(8 * within_ms);
+        assert_eq!(told_of_a_halt(&town), town.people.len(), "{count} relays, in line");
+    }
+}

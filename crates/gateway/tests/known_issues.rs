@@ -2,7 +2,6 @@
 
 mod stage;
 
-use hollowmere_client::Health;
 use hollowmere_game::{Applied, Call, Context, EntityId, Game, Json, Ledger, Subject};
 use hollowmere_gateway::{Config, Gateway, Limits};
 use parking_lot::Mutex;
@@ -16,33 +15,6 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-
-fn assert_no_halt_was_reported(town: &Town) {
-    let misled = town.people.iter().filter(|it| it.healths.contains(&Health::Halted)).count();
-    assert_eq!(misled, 0, "players were told of a halt");
-}
-
-/// journal/bugs/two-relays-make-a-false-halt.md
-#[test]
-#[should_panic(expected = "players were told of a halt")]
-fn the_two_relays_of_a_witness_that_is_cut_off_are_not_taken_for_a_halted_world() {
-    let mut town = Town::new(7, 40, 1);
-    town.run(3500);
-    town.moods[..2].fill(Mood::CutOff(town.stage.newest()));
-    town.run(10_000);
-    assert_no_halt_was_reported(&town);
-}
-
-/// journal/bugs/two-relays-make-a-false-halt.md
-#[test]
-#[should_panic(expected = "players were told of a halt")]
-fn nor_are_those_of_a_dead_witness_by_players_in_line() {
-    let mut town = Town::new(7, 40, 1);
-    town.moods.fill(Mood::Full(7));
-    town.moods[..2].fill(Mood::CatchingUp);
-    town.run(60_000);
-    assert_no_halt_was_reported(&town);
-}
 
 /// journal/bugs/late-ticks-bring-connections.md
 #[test]

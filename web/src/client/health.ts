@@ -1,6 +1,7 @@
 // What a stream says of the world: live, behind or halted.
 
 import type { Gateways } from "./gateways.ts";
+import { getJson } from "./http.ts";
 import type { Policy } from "./policy/index.ts";
 import { OLD_MS, Present } from "./present.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
@@ -35,8 +36,8 @@ export class Monitor {
   wokeAt = -Infinity;
   /** In a halt every witness turns a new stream away. */
   turnedAwayAt = -Infinity;
-  /** The witnesses that have said, since the last tick and the last silence, that they have no newer one. */
-  readonly stalled = new Set<string>();
+  /** The gateways that have said, since the last tick and the last silence, that they have no newer one. */
+  readonly stalled = new Set<number>();
   /** What was last found out. */
   finding: Health = "connecting";
   #newest: Certified | null = null;
@@ -49,11 +50,15 @@ export class Monitor {
   #provingSince = -Infinity;
   /** How many were asked for a proof since a tick was last current. */
   #provers = 0;
+  /** Of the gateways that were asked for their seats since the last tick, whether each request has ended. */
+  #seatRequests = new Map<number, boolean>();
 
   constructor(
     readonly founding: Founding,
     readonly gateways: Gateways,
     readonly policy: Policy,
+    /** By the policy's numbers for them. */
+    readonly urls: readonly string[],
   ) {
     this.#present = Present.of(founding);
   }
@@ -74,6 +79,7 @@ export class Monitor {
   async handleTick(newest: Certified, url: string): Promise<void> {
     [this.#newest, this.#tickAt, this.#tickAtByWall] = [newest, performance.now(), Date.now()];
     this.stalled.clear();
+    this.#seatRequests = new Map();
     const ageMs = Date.now() - newest.boundaryMs;
     const isGaining = ageMs > OLD_MS && ageMs + this.founding.record.tick_ms / 4 < this.#ageLeastMs;
     this.#ageLeastMs = ageMs > OLD_MS ? Math.min(this.#ageLeastMs, ageMs) : Infinity;
@@ -92,14 +98,36 @@ export class Monitor {
     // What was said before our own network went down says nothing of the world now.
     if (policy.isSilent(now)) this.stalled.clear();
     const isDue = quietMs > HALT_MS && (hasWaited || policy.hasAskedAround);
-    if (policy.bestLine !== null) this.finding = policy.isLineHalted ? "halted" : "connecting";
+    if (policy.bestLine !== null) this.#findHalt(policy.isLineHalted);
     else if (isDue && !newest && now < this.turnedAwayAt + TURNED_AWAY_MS) this.finding = "halted";
     else if (isDue && policy.isSilent(now)) this.finding = "unreachable";
     else if (!newest) this.finding = "connecting";
     // One witness that has no new tick may be cut off.
-    else if (isDue) this.finding = this.stalled.size > (policy.hasAskedAround ? 0 : 1) ? "halted" : "connecting";
+    else if (isDue) this.#findHalt(policy.opinionsAmong(this.stalled) > (policy.hasAskedAround ? 0 : 1));
     else if (quietMs < 0 && this.isCurrent) this.finding = "live";
     else if (quietMs < 0 && (this.#present.isProved || Date.now() - newest.boundaryMs > OLD_MS))
       this.finding = "catching_up";
+  }
+
+  /** Gateways that seem to show a halt may all be one witness's relays, so the word waits for their seats. */
+  #findHalt(seemsHalted: boolean): void {
+    if (!seemsHalted) this.finding = "connecting";
+    else if (this.finding === "halted" || this.#knowsSeats()) this.finding = "halted";
+  }
+
+  /** A browser cannot read the header in which a stream names its seat. */
+  #knowsSeats(): boolean {
+    const [stalled, requests] = [[...this.policy.stalled], this.#seatRequests];
+    if (stalled.length < 2) return true;
+    for (const gateway of stalled.filter((it) => !requests.has(it))) {
+      requests.set(gateway, false);
+      void getJson(`${this.urls[gateway]}/v1/status`)
+        .catch(() => null)
+        .then((status) => {
+          this.policy.handleSeat(gateway, Number.isInteger(status?.witness) ? status.witness : null);
+          requests.set(gateway, true);
+        });
+    }
+    return stalled.every((gateway) => requests.get(gateway));
   }
 }

@@ -18,7 +18,8 @@ impl Client {
             self.stalled.clear();
         }
         // One witness that has no new tick may be cut off.
-        let is_halted = self.stalled.len() > usize::from(!self.policy.has_asked_around());
+        let is_halted = self.policy.opinions_among(&self.stalled)
+            > usize::from(!self.policy.has_asked_around());
         let is_turned_away = self.turned_away_at.is_some_and(|at| now.instant < at + TURNED_AWAY);
         let health = match self.seen {
             Some(_) if now.instant < self.live_until() => Health::Live,

@@ -19,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, ActionId, Founding, Tick,
+    Action, ActionId, Founding, Tick, WitnessId,
     api::{Follow, Goodbye, Request, Wait},
     encode,
     named::Name,
@@ -276,6 +276,13 @@ impl Client {
         let age = self.seen.as_ref().map_or(Duration::ZERO, |seen| self.age(seen.tick(), now));
         self.tell(Input::Timeout { age_ms: small(age.as_millis() as u64) }, now);
         self.take_stock(now);
+    }
+
+    /// Takes the seat that a new connection names in its header, so that a witness and its relays count as one.
+    pub fn handle_seat(&mut self, link: LinkId, seat: Option<WitnessId>) {
+        if let Some(gateway) = self.wire(link).map(|wire| wire.gateway) {
+            self.policy.handle_seat(gateway, seat);
+        }
     }
 
     pub fn handle_connected(&mut self, link: LinkId, now: Now) {

@@ -14,10 +14,11 @@ mod sender;
 mod tests;
 
 use crate::{Gateway, LinkId};
-use hollowmere_protocol::api::Reason;
+use hollowmere_protocol::{WitnessId, api::Reason};
 use links::Links;
 use patience::Blame;
 use sender::Sender;
+use std::collections::BTreeSet;
 
 /// A duration in milliseconds, or a reading of the monotonic clock.
 pub type Ms = i64;
@@ -255,7 +256,17 @@ impl Policy {
 
     /// Whether as many other witnesses as a halt calls for have had their turn since the newest tick.
     pub fn has_asked_around(&self) -> bool {
-        self.links.opinions + 1 >= self.links.choice.count().min(4)
+        self.links.opinions + 1 >= self.links.gateways_for(4)
+    }
+
+    /// Takes the seat that a gateway names. That changes only what is said of a halt, and no output.
+    pub fn handle_seat(&mut self, gateway: Gateway, seat: Option<WitnessId>) {
+        self.links.seats.insert(gateway, seat);
+    }
+
+    /// Gateways of one seat count once.
+    pub fn opinions_among(&self, gateways: &BTreeSet<Gateway>) -> usize {
+        self.links.opinions_among(gateways)
     }
 
     /// The gateway in whose line the client has its best place.

@@ -99,6 +99,8 @@ impl Mood {
 pub struct Town {
     pub stage: Stage,
     pub moods: Vec<Mood>,
+    /// The seat that each gateway names. Equal ones stand for the relays of one witness.
+    pub seats: Vec<u16>,
     /// How much longer each witness takes to answer a ping. Only this makes a witness near or far here.
     pub pong_ms: Vec<Millis>,
     /// The round trip of a question about fates.
@@ -190,6 +192,7 @@ impl Town {
             answer_ms: 0,
             return_ms: 5000,
             search_ticks_max: usize::MAX,
+            seats: (0..witnesses as u16).collect(),
             moods: vec![Mood::Honest; witnesses],
             stage,
             now: 0,
@@ -301,6 +304,7 @@ impl Town {
                 (_, None) => {
                     wire.opened_at = now;
                     wire.session = Some(Session::new(self.stage.founding.clone()));
+                    person.client.handle_seat(wire.link, Some(self.seats[wire.witness]));
                     person.client.handle_connected(wire.link, clocks);
                 }
                 _ => {

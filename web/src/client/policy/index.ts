@@ -74,7 +74,22 @@ export class Policy {
 
   /** Whether as many other witnesses as a halt calls for have had their turn since the newest tick. */
   get hasAskedAround(): boolean {
-    return this.#links.opinions + 1 >= Math.min(this.#links.choice.count, 4);
+    return this.#links.opinions + 1 >= this.#links.gatewaysFor(4);
+  }
+
+  /** The gateways that have said since the newest tick that they have no newer one, or are not ready. */
+  get stalled(): ReadonlySet<number> {
+    return this.#links.stalled;
+  }
+
+  /** Takes the seat that a gateway names. That changes only what is said of a halt, and no output. */
+  handleSeat(gateway: number, seat: number | null): void {
+    this.#links.seats.set(gateway, seat);
+  }
+
+  /** Gateways of one seat count once. */
+  opinionsAmong(gateways: ReadonlySet<number>): number {
+    return this.#links.opinionsAmong(gateways);
   }
 
   /** The gateway in whose line we have our best place. */

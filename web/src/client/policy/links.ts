@@ -103,7 +103,9 @@ export class Links {
   /** The links that were given up since the newest tick. */
   opinions = 0;
   /** The gateways that have said since then that they have no newer tick, or are not ready. */
-  readonly #stalled = new Set<number>();
+  readonly stalled = new Set<number>();
+  /** As each gateway last named it. */
+  readonly seats = new Map<number, number | null>();
   /** Whether no tick has been timely since a halt. */
   #isAfterHalt = false;
 
@@ -147,9 +149,19 @@ export class Links {
     this.line.handleNew(gateway);
   }
 
-  /** One gateway that is not ready may only be starting. */
+  /** A witness and its relays stall together, so they have one opinion. A gateway that names no seat has its own. */
+  opinionsAmong(gateways: ReadonlySet<number>): number {
+    return new Set([...gateways].map((gateway) => this.seats.get(gateway) ?? `gateway ${gateway}`)).size;
+  }
+
+  /** How many gateways must be heard for so many opinions, if there are that many. */
+  gatewaysFor(opinions: number): number {
+    return Math.min(this.choice.count, opinions + this.stalled.size - this.opinionsAmong(this.stalled));
+  }
+
+  /** One witness that is not ready may only be starting. */
   get isLineHalted(): boolean {
-    return this.line.best !== null && this.#stalled.size >= clamp(this.choice.count, 1, 2);
+    return this.line.best !== null && this.stalled.size >= Math.max(this.gatewaysFor(2), 1);
   }
 
   /** The own link, once it has answered. */
@@ -198,7 +210,7 @@ export class Links {
     if (input.type === "not_ready") {
       this.line.handleNotReady(link.gateway, now);
       this.choice.handleNotReady(link.gateway);
-      this.#stalled.add(link.gateway);
+      this.stalled.add(link.gateway);
       return this.#handleLost(link, false, now);
     }
     if (input.type === "wait") {
@@ -208,7 +220,7 @@ export class Links {
       // A full gateway has answered, so the next rival is no mere replacement, and waits for the budget.
       if (this.own) return void (this.#tries = 0);
       // Only a gateway that is ready names a place.
-      this.#stalled.clear();
+      this.stalled.clear();
       return this.line.handleWait(link.gateway, input.ahead, input.return_ms, now);
     }
     this.#handleHeard(link, now);
@@ -229,7 +241,7 @@ export class Links {
 
   /** If more have stalled than can well be bad, the world has halted, and no gateway could replay that to all at once. */
   #hello({ id }: Link): Output {
-    const isHalted = this.#stalled.size >= clamp(Math.floor(this.choice.count / 3) + 1, 2, 8);
+    const isHalted = this.stalled.size >= clamp(Math.floor(this.choice.count / 3) + 1, 2, 8);
     return { type: "hello", link: id, spare_ticks: isHalted ? 0 : SPARE_TICKS };
   }
 
@@ -254,7 +266,7 @@ export class Links {
       link.heardAt = link.trialAt = now;
       this.#greetingMsLeast = Math.min(this.#greetingMsLeast, link.greetingMs);
     }
-    if (newest <= this.newest) this.#stalled.add(link.gateway);
+    if (newest <= this.newest) this.stalled.add(link.gateway);
     if (link === this.#own) return isAnswer ? this.#join(now) : undefined;
     if (!this.own) return this.#leave("silent", now);
     if (newest + 1 < this.newest) return;
@@ -288,7 +300,7 @@ export class Links {
     const [lastAt, isTimely, { tick_ms, luck }] = [this.#newestAt, ageMs < TIMELY_MS, this.settings];
     [this.newest, this.#newestAt, this.#isNewestBare] = [tick, now, isBare];
     this.#tries = this.opinions = this.#couriersDue = 0;
-    this.#stalled.clear();
+    this.stalled.clear();
     this.#dueAt = now - ageMs + tick_ms;
     this.#lateMsLeast = Math.min(this.#lateMsLeast, now - this.#dueAt);
     // While we gain on the world, another witness would be no help. Being younger than the tick before is no gain.

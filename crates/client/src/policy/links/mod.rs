@@ -16,8 +16,8 @@ use super::{
     sender::Sender,
 };
 use crate::{Gateway, LinkId};
-use hollowmere_protocol::api::HEARTBEAT_MS;
-use std::collections::{BTreeSet, VecDeque};
+use hollowmere_protocol::{WitnessId, api::HEARTBEAT_MS};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const SILENCE_MS: Ms = HEARTBEAT_MS as Ms + 500;
 /// How long a rival has at least to answer, then again to bring a tick, and how long it must stay ahead to win.
@@ -128,6 +128,8 @@ pub struct Links {
     pub opinions: i64,
     /// The gateways that have said since then that they have no newer tick, or are not ready.
     stalled: BTreeSet<Gateway>,
+    /// As each gateway last named it.
+    pub seats: BTreeMap<Gateway, Option<WitnessId>>,
     /// Whether no tick has been timely since a halt.
     is_after_halt: bool,
 
@@ -179,6 +181,7 @@ impl Links {
             age_ms_least: NEVER,
             opinions: 0,
             stalled: BTreeSet::new(),
+            seats: BTreeMap::new(),
             is_after_halt: false,
             budget: Backoff::new(24_000 + 24 * luck, 1, 10),
             redials: Backoff::new(share(2200), 0, 3),
@@ -482,9 +485,21 @@ impl Links {
         }
     }
 
-    /// One gateway that is not ready may only be starting.
+    /// A witness and its relays stall together, so they have one opinion. A gateway that names no seat has its own.
+    pub fn opinions_among(&self, gateways: &BTreeSet<Gateway>) -> usize {
+        let seat = |&gateway| self.seats.get(&gateway).copied().flatten().ok_or(gateway);
+        BTreeSet::from_iter(gateways.iter().map(seat)).len()
+    }
+
+    /// How many gateways must be heard for so many opinions, if there are that many.
+    pub fn gateways_for(&self, opinions: i64) -> i64 {
+        let echoes = self.stalled.len() - self.opinions_among(&self.stalled);
+        self.choice.count().min(opinions + echoes as i64)
+    }
+
+    /// One witness that is not ready may only be starting.
     pub fn is_line_halted(&self) -> bool {
-        self.line.best().is_some() && self.stalled.len() as i64 >= self.choice.count().clamp(1, 2)
+        self.line.best().is_some() && self.stalled.len() as i64 >= self.gateways_for(2).max(1)
     }
 
     pub fn handle_not_ready(&mut self, id: LinkId, now: Ms) {
