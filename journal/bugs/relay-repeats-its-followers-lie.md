@@ -1,9 +1,19 @@
-# A relay repeats its follower's lie
+# A relay repeated its follower's lie
 
-**Open.** A relay passes on what its follower says of old ticks and fates, unchecked. A fix needs a verifier for each of those routes. No client believes the lie. Found by a tester (model).
+**Fixed** for all that players ask. A relay checks its follower's ticks, receipts, pages of actions and fates as a client would, and asks its witness if one is false. Found by a tester (model).
 
-**How to show it.** Start a relay with a proxy under `follow` that changes a root in each certificate. The relay serves that certificate for `/v1/ticks/3/receipts/0`, and `false_answers_total` stays 0. The Python client drops the relay as a liar, and goes elsewhere. By reading, a follower of another world is enough.
+**How it showed.** A proxy under `follow` changed a root in each certificate. The relay served that certificate for `/v1/ticks/3/receipts/0`. The Python client dropped the honest relay as a liar, and went elsewhere. By reading, a follower of another world was enough.
 
-**Cause.** `settled_by_follower` in `crates/relay/src/relay/lookups.rs` looks only at whether the follower has an answer.
+**Cause.** `settled_by_follower` looked only at whether the follower had an answer.
 
-**Test,** expected to fail: `known_issue_a_follower_s_false_certificate_reaches_no_player` in `crates/relay/tests/relay/followers.rs`.
+**Fix.** `relay/evidence.rs` checks the certificate, that it is of the tick that was asked for, the proof, and every plain field that the proof decides. The relay logs the first false answer. `false_answers_total` still counts only its witness's.
+
+**Cost.** One check of a certificate for each such lookup, which was not timed. It runs on threads of low priority that do nothing else, since anybody can ask for it.
+
+**Test.** `a_follower_s_true_proof_spares_the_witness_and_a_false_one_reaches_no_player` in `crates/relay/tests/relay/followers.rs` grew out of the expected failure, so its case of a changed certificate was seen failing. Two tests had taken made-up text for a follower's answer, and now use true ones.
+
+## What remains
+
+- The words for a verb or an outcome are not checked, since a relay has no rules. No client goes by them.
+- Records of history and parts of snapshots still pass unchecked. A piece of a record or a block of a state proves nothing alone, so the relay would have to follow each download. The node that asked checks them, and then shuns the relay.
+  `known_issue_a_follower_s_false_record_reaches_no_node` is expected to fail.

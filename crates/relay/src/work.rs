@@ -22,6 +22,8 @@ pub struct Workers {
     pub(crate) errands: Threads,
     /// For what may wait for a disk.
     pub(crate) pages: Threads,
+    /// For a follower's proofs, which anybody can ask for. No stream's receipts wait behind them.
+    pub(crate) lookups: Threads,
 }
 
 impl Workers {
@@ -29,13 +31,18 @@ impl Workers {
     pub fn for_witness() -> Self {
         let [feed, errands, pages] =
             [3, 1, 1].map(|count| Threads::start(THREADS, count, NICENESS));
-        Self { feed, errands, pages }
+        Self { feed, errands, pages, lookups: Threads::ONE }
     }
 
     pub fn for_relay(count: usize) -> Self {
         let (feed, errands) =
             (Threads::start(THREADS, count, 0), Threads::start(THREADS, 1, NICENESS));
-        Self { feed, errands, pages: Threads::ONE }
+        Self {
+            feed,
+            errands,
+            pages: Threads::ONE,
+            lookups: Threads::start(THREADS, count, NICENESS),
+        }
     }
 }
 

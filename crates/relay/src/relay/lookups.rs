@@ -3,14 +3,20 @@
 //! A follower spares the witness only what cannot change: a tick's record, a part of a snapshot, a settled fate. It may be
 //! behind, young or cut off, so what it lacks, and what it says of itself, is never the answer.
 
-use super::Relay;
-use crate::{Topic, work::within};
+use super::{
+    Relay,
+    evidence::{self, Question, Verdict},
+};
+use crate::{
+    Topic,
+    work::{on, within},
+};
 use hollowmere_gateway::{Lookup, LookupAnswer, Origin, Sender, Ticks, json};
 use hollowmere_history::stand_in;
 use hollowmere_protocol::{Tick, api::Reason, decode, encode};
 use hollowmere_state::catch_up;
 use serde::de::DeserializeOwned;
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, sync::Once, time::Duration};
 
 /// A fate can take a hundred ticks of history.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(60);
@@ -53,16 +59,28 @@ impl Relay {
                     Ok(Answer::Ticks(_) | Answer::Gone) | Err(_) => false,
                 })
             }
-            path if path.starts_with("/v1/fate/") => {
-                let is_settled = |fate: json::Fate| fate.fate != json::FateKind::Pending;
-                self.ask_follower(lookup).await.filter(|it| read(it).is_some_and(is_settled))
-            }
             // No witness keeps an index, and an index's hints say which ticks they cover.
-            path if path.starts_with("/v1/ticks/") || path.starts_with("/v1/index/") => {
-                self.ask_follower(lookup).await
-            }
-            _ => None,
+            path if path.starts_with("/v1/index/") => self.ask_follower(lookup).await,
+            path => self.proved_by_follower(Question::of(path)?, lookup).await,
         }
+    }
+
+    async fn proved_by_follower(
+        &self,
+        question: Question,
+        lookup: &Lookup,
+    ) -> Option<LookupAnswer> {
+        static WARNING: Once = Once::new();
+        let answer = self.ask_follower(lookup).await?;
+        let (body, founding) = (answer.body.clone(), self.founding.clone());
+        match on(&self.workers.lookups, move || question.judge(&body, &founding)).await {
+            Verdict::Proved => return Some(answer),
+            Verdict::Pending => {}
+            Verdict::False => WARNING.call_once(|| {
+                tracing::warn!("an answer of the node under `follow` does not verify, so the witness is asked instead")
+            }),
+        }
+        None
     }
 
     /// The follower's index, and the others that the witness names.
@@ -108,5 +126,5 @@ impl Relay {
 }
 
 fn read<T: DeserializeOwned>(answer: &LookupAnswer) -> Option<T> {
-    serde_json::from_slice(&answer.body).ok()
+    evidence::read(&answer.body)
 }

@@ -11,6 +11,7 @@
 //! | [`rooms`] | bounds what those questions take of the link |
 
 mod actions;
+mod evidence;
 mod feed;
 mod fetches;
 mod followed;

@@ -115,11 +115,13 @@ async fn every_route_answers_as_at_the_witness_and_history_goes_to_a_follower() 
     assert!(status.contains("\"witness\":0") && status.contains("\"ready\":true"), "{status}");
 
     for (status, is_taken) in [(200, true), (503, false)] {
-        let answer = LookupAnswer { status, content_type: None, body: "a follower's".into() };
-        relayed.tap.follower.lock().0 = Some(answer);
         for path in own.iter().chain(&present).chain(&history) {
-            let is_followers = get(&relayed.serving, path).await.1 == "a follower's";
-            let is_old_tick = history.contains(path) && path.starts_with("/v1/ticks/");
+            // The follower's answer is true, and known by its last space.
+            let body = get(&witness.serving, path).await.1 + " ";
+            let answer = LookupAnswer { status, content_type: None, body: body.clone().into() };
+            relayed.tap.follower.lock().0 = Some(answer);
+            let is_followers = get(&relayed.serving, path).await.1 == body;
+            let is_old_tick = history.contains(path) && *path != "/v1/index";
             assert_eq!(is_followers, is_taken && is_old_tick, "{path}");
         }
     }

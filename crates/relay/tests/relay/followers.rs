@@ -68,7 +68,7 @@ async fn what_a_follower_lacks_or_says_of_itself_is_asked_of_the_witness() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_follower_has_spares_the_witness() {
-    let (witness, relayed) = at_tick_5().await;
+    let (_witness, relayed) = at_tick_5().await;
     follower_says(&relayed, history_answer(2, &["a record"]));
     let answer = post(&relayed.serving, "history", &history_request(Tick(2), 1)).await.1;
     assert_eq!(answer, history_answer(5, &["a record"]), "with the relay's newest tick");
@@ -77,12 +77,6 @@ async fn what_a_follower_has_spares_the_witness() {
     follower_says(&relayed, pages.clone());
     let request = encode(&Request::Pages { tick: None, names: vec![] });
     assert_eq!(post(&relayed.serving, "snapshot", &request).await.1, pages);
-
-    let fate = format!("/v1/fate/{}", hex::encode(encode(&witness.bustle().remove(0))));
-    let settled =
-        json!({ "action": "00".repeat(32), "fate": "expired", "outcome": null }).to_string();
-    follower_says(&relayed, settled.clone());
-    assert_eq!(get(&relayed.serving, &fate).await.1, settled);
 
     for is_kept in [false, true] {
         let index =
@@ -142,14 +136,61 @@ async fn in_a_halt_every_route_answers_as_at_the_witness() {
     }
 }
 
+/// Changes the last digit of a number, or of bytes in hex.
+fn spoil(value: &mut Value) {
+    *value = match value.take() {
+        Value::Number(number) => (number.as_u64().unwrap() ^ 1).into(),
+        Value::String(text) if text == "applied" => "expired".into(),
+        Value::String(mut hex) => {
+            let other = if hex.pop() == Some('0') { "1" } else { "0" };
+            (hex + other).into()
+        }
+        other => panic!("{other}"),
+    };
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_s_true_proof_spares_the_witness_and_a_false_one_reaches_no_player() {
+    let (mut witness, relayed) = at_tick_5().await;
+    let action = witness.bustle().remove(0);
+    witness.advance(&relayed).await;
+    let (receipts, others) =
+        (format!("/v1/ticks/6/receipts/{}", action.citizen), "/v1/ticks/5/receipts/0");
+    let (fate, root) =
+        (format!("/v1/fate/{}", hex::encode(encode(&action))), "/certificate/header/entities");
+    // A relay answers for the ticks that it has seen itself, and this one has seen only the last.
+    let relayed = witness.relay().await;
+    for (path, fields) in [
+        ("/v1/ticks/2", &["/header/entities", "/signature", "/state_hash", "/boundary_ms"][..]),
+        (&receipts, &[root, "/proof", "/receipts/0/action", "/receipts/0/sequence"]),
+        ("/v1/ticks/6/actions/900/901", &[root, "/proof", "/through"]),
+        (&fate, &["/proof", "/fate", "/tick", "/action"]),
+    ] {
+        let truth = get(&witness.serving, path).await.1;
+        // Only the follower's answer has line breaks.
+        let json: Value = truth.parse().unwrap();
+        follower_says(&relayed, format!("{json:#}"));
+        assert_eq!(get(&relayed.serving, path).await.1, format!("{json:#}"), "{path}");
+
+        let mut lies = Vec::from_iter(fields.iter().map(|field| {
+            let mut lie = json.clone();
+            spoil(lie.pointer_mut(field).unwrap_or_else(|| panic!("{path} has no {field}")));
+            lie.to_string()
+        }));
+        lies.push(get(&witness.serving, others).await.1);
+        for lie in lies {
+            follower_says(&relayed, lie);
+            assert_eq!(get(&relayed.serving, path).await.1, truth, "the relay repeats the lie");
+        }
+    }
+}
+
 /// journal/bugs/relay-repeats-its-followers-lie.md
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the relay repeats the lie")]
-async fn known_issue_a_follower_s_false_certificate_reaches_no_player() {
-    let (witness, relayed) = at_tick_5().await;
-    let path = "/v1/ticks/3/receipts/0";
-    let mut lie: Value = get(&witness.serving, path).await.1.parse().unwrap();
-    lie["certificate"]["header"]["tick"] = 4.into();
-    follower_says(&relayed, lie.to_string());
-    assert_ne!(get(&relayed.serving, path).await.1, lie.to_string(), "the relay repeats the lie");
+async fn known_issue_a_follower_s_false_record_reaches_no_node() {
+    let (_witness, relayed) = at_tick_5().await;
+    follower_says(&relayed, history_answer(5, &["a lie"]));
+    let answer = post(&relayed.serving, "history", &history_request(Tick(2), 1)).await.1;
+    assert_ne!(answer, history_answer(5, &["a lie"]), "the relay repeats the lie");
 }

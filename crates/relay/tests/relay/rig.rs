@@ -152,6 +152,8 @@ impl Witness {
                 if let Ok(link) = Link::dial(to, &key, &world).await {
                     link::serve(link, publisher.clone(), ports(to.0.ip())).await;
                 }
+                // While the runtime ends, a dial can fail without ever waiting.
+                tokio::task::yield_now().await;
             }
         });
     }
