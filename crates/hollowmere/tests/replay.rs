@@ -31,6 +31,8 @@ enum Lie {
     Epoch(Tick),
     /// All seats say in ticks 8 to 10 that they have upgraded, but old builds certify the ticks up to this one.
     Upgraded(Tick),
+    /// No lie: nobody acts from the first of these ticks to the last.
+    Silence(Tick, Tick),
 }
 
 struct Case {
@@ -61,6 +63,10 @@ impl Case {
                 action
             };
             let mut actions: Vec<_> = (0..5).map(say).collect();
+            if matches!(lie, Some(Lie::Silence(first, last)) if (first.0..=last.0).contains(&tick))
+            {
+                actions.clear();
+            }
             if let Some(seed) = newcomer.filter(|_| tick == 1) {
                 actions.extend(change_of_seat(&committee, seed));
             }
@@ -270,6 +276,50 @@ fn verify_does_not_call_false_what_only_another_game_s_rules_can_read() {
     answer["account"] = 7.into();
     case.write("forged.json", answer.to_string());
     case.expect("verify forged.json", false, "is not the one in its proof");
+}
+
+/// A module of this game that describes everything as `true`.
+fn module_of(game: &str) -> Vec<u8> {
+    let text = format!(
+        r#"(module (memory 1) (global (export "inbox") i32 (i32.const 1024))
+            (data (i32.const 0) "\10\00\00\00\{:02x}\00\00\00\01\00\00\00\00\00\00\00\{:02x}{game}")
+            (data (i32.const 64) "\50\00\00\00\04\00\00\00") (data (i32.const 80) "true")
+            (func (export "run") (param i32) (result i32) (select (i32.const 64) (i32.const 0) (local.get 0))))"#,
+        game.len() + 1,
+        game.len()
+    );
+    wat::parse_str(text).unwrap()
+}
+
+#[test]
+fn verify_checks_words_by_the_module_that_it_is_given() {
+    for game in ["orchard", "hollowmere"] {
+        let params = WorldParams::derive(5, 20, 400, 1);
+        let world = first_world(&params);
+        let (mut record, keys) = hollowmere_solo::found(4, 0, params, world.roots());
+        record.game = game.into();
+        let committee = TestCommittee { founding: record.check().unwrap().into(), keys };
+        let header = Header { tick: Tick(1), ..committee.founding.first_header() };
+        let (certificate, proof) = (committee.certificate(header, 0..3), world.prove_entity(0));
+        let case = Case { folder: tempfile::tempdir().unwrap(), committee, records: Vec::new() };
+        case.write("founding.json", case.committee.founding.to_json());
+        fs::write(case.folder.path().join("new.wasm"), module_of(game)).unwrap();
+        fs::write(case.folder.path().join("chess.wasm"), module_of("chess")).unwrap();
+
+        let account =
+            Describer::newest(&Hollowmere, &case.committee.founding).account(&proof.record);
+        for (words, says) in [(true, "is the proved one"), (false, "is not what that module reads")]
+        {
+            let answer = serde_json::json!({
+                "certificate": certificate, "id": 0, "record": words, "account": account,
+                "page_count": 0, "proof": hex::encode(hollowmere_protocol::encode(&proof)),
+            });
+            case.write("answer.json", answer.to_string());
+            case.expect("verify answer.json --module new.wasm", words, says);
+            case.expect("verify answer.json", game == "orchard", "name their --module");
+        }
+        case.expect("verify answer.json --module chess.wasm", false, "not for this world");
+    }
 }
 
 #[test]

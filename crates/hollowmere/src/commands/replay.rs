@@ -94,7 +94,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     // The default folder is only a cache, so it must not keep an export from going on.
     if let Some(export) = export.as_ref().filter(|_| args.work.is_none())
         && let Ok(Some(header)) = Store::header_on(&Folder::open(&replayed)?, &founding)
-        && !export.can_go_on_after(header.tick)
+        && !export.is_sure_through(header.tick)
     {
         fs::remove_dir_all(&replayed).context("cannot remove the replayed state")?;
     }

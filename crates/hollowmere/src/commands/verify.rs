@@ -6,11 +6,12 @@ use hollowmere_protocol::{
     Certificate, Certified, Conflict, EntityProof, Epoch, Founding, PageProof, Tick, WitnessId,
     decode,
 };
+use hollowmere_sandbox::Module;
 use hollowmere_state::Describer;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{Program, chain, files, replay::Source};
+use crate::{Program, candidate::Candidate, chain, files, replay::Source};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +25,9 @@ pub struct Args {
     /// --save wrote the tick's file.
     #[arg(long, value_name = "FILE")]
     handovers: Vec<PathBuf>,
+    /// The world's module, by which to check the words of a record or a page [default: this program's rules].
+    #[arg(long, value_name = "FILE", conflicts_with = "from")]
+    module: Option<PathBuf>,
     /// Get the tick from a witness's URL, an archive or log folder, or s3://BUCKET/PREFIX. Give
     /// several, and each makes up for what the others lack.
     #[arg(long, value_name = "FOLDER_OR_URL")]
@@ -40,7 +44,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let founding = Arc::new(files::read_founding(&args.founding)?);
     args.handovers.iter().try_for_each(|path| chain::read(path, &founding))?;
     if args.from.is_empty() {
-        return verify_files(program, &founding, &args.files);
+        let module = args.module.as_deref().map(Candidate::read).transpose()?;
+        return verify_files(&Readers::new(program, module, &founding)?, &founding, &args.files);
     }
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
@@ -60,7 +65,66 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     files::write_output(&path, &saved)
 }
 
-fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
+/// The rules that may have put a proof's bytes into words. No answer proves which were in force.
+enum Readers {
+    Program(Program),
+    /// In any of its versions.
+    Module(&'static Module),
+}
+
+impl Readers {
+    fn new(
+        program: Program,
+        module: Option<Candidate>,
+        founding: &Founding,
+    ) -> anyhow::Result<Self> {
+        let Some(candidate) = module else { return Ok(Self::Program(program)) };
+        candidate
+            .module
+            .check_fit(&founding.game, 1)
+            .context("the module is not for this world")?;
+        Ok(Self::Module(candidate.module))
+    }
+
+    /// Says whether `claimed` is what these rules `read` in the proof of a tick.
+    fn judge(
+        &self,
+        (founding, tick): (&Founding, Tick),
+        (field, claimed): (&str, &Value),
+        read: impl Fn(Describer) -> Value,
+    ) -> anyhow::Result<String> {
+        let program = match *self {
+            Self::Program(program) => program,
+            Self::Module(module) => {
+                let mut versions = (1..=module.about().version_newest).rev();
+                let agrees =
+                    |it| read(Describer::by(module, founding.context(it, tick))) == *claimed;
+                ensure!(
+                    versions.any(agrees),
+                    "its {field} is not what that module reads in its proof"
+                );
+                return Ok(format!("Its {field} is the proved one."));
+            }
+        };
+        // For another game, this is hex.
+        let proved = read(Describer::newest(program.game, founding));
+        if *claimed == proved {
+            return Ok(format!("Its {field} is the proved one."));
+        }
+        ensure!(
+            program.game.name() != founding.game && !proved.is_null(),
+            "its {field} is not what this program reads in its proof; if the world runs other rules \
+             than this program has, name their --module"
+        );
+        Ok(format!(
+            "Its {field} was NOT checked, since this program lacks the rules of {:?}: name their \
+             --module. The proved bytes are {proved}.",
+            founding.game
+        ))
+    }
+}
+
+fn verify_files(readers: &Readers, founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
     // All chains come first, so that no file is judged by a committee that another shows to have retired.
     let mut contents = Vec::new();
     for path in paths {
@@ -71,7 +135,7 @@ fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> any
     let mut ticks: Vec<Certified> = Vec::new();
     for (path, json) in paths.iter().zip(contents) {
         let found =
-            verify_file(program, founding, json).with_context(|| path.display().to_string())?;
+            verify_file(readers, founding, json).with_context(|| path.display().to_string())?;
         let Some(certified) = found else { continue };
         let forks =
             |it: &&Certified| it.tick() == certified.tick() && it.header != certified.header;
@@ -91,7 +155,7 @@ fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> any
 
 /// `None` for evidence.
 fn verify_file(
-    program: Program,
+    readers: &Readers,
     founding: &Founding,
     json: Value,
 ) -> anyhow::Result<Option<Certified>> {
@@ -122,7 +186,7 @@ fn verify_file(
         let agrees = json.get(field).is_none_or(|claimed| *claimed == certain);
         ensure!(agrees, "its {field} is not that of its certificate, {certain}");
     }
-    let rest = verify_rest(program, founding, &certified, &json)?;
+    let rest = verify_rest(readers, founding, &certified, &json)?;
     describe(founding, &certified);
     if let Some(rest) = rest {
         println!("  {rest}");
@@ -132,26 +196,13 @@ fn verify_file(
 
 /// Checks what a file holds beside its tick, and says what that is. Refuses what it cannot check.
 fn verify_rest(
-    program: Program,
+    readers: &Readers,
     founding: &Founding,
     certified: &Certified,
     json: &Value,
 ) -> anyhow::Result<Option<String>> {
     const FALSE_PROOF: &str = "its proof does not lead to its certificate";
-    let (header, describer) = (&certified.header, Describer::newest(program.game, founding));
-    // Only a game's own rules can put its bytes into words. For another game, `proved` is hex.
-    let judge = |field: &str, claimed: &Value, proved: Value| {
-        if *claimed == proved {
-            return Ok(format!("Its {field} is the proved one."));
-        }
-        let lacks_rules = program.game.name() != founding.game && !proved.is_null();
-        ensure!(lacks_rules, "its {field} is not what this program reads in its proof");
-        Ok(format!(
-            "Its {field} was NOT checked, since this program lacks the rules of {:?}. The proved \
-             bytes are {proved}, and `hollowmere look` puts them into words.",
-            founding.game
-        ))
-    };
+    let (header, when) = (&certified.header, (founding, certified.tick()));
     let mut known = vec!["state_hash", "boundary_ms", "handovers"];
     match json.get("certificate") {
         Some(_) => known.push("certificate"),
@@ -162,17 +213,19 @@ fn verify_rest(
         let proof: EntityProof = decode(&entity.proof).context(FALSE_PROOF)?;
         proof.verify(entity.id, header).context(FALSE_PROOF)?;
         ensure!(
-            entity.account == describer.account(&proof.record),
+            entity.account
+                == Describer::newest(Program::HOLLOWMERE.game, founding).account(&proof.record),
             "its account is not the one in its proof"
         );
-        let record = judge("record", &entity.record, describer.entity(&proof.record))?;
+        let record =
+            readers.judge(when, ("record", &entity.record), |it| it.entity(&proof.record))?;
         known.extend(["id", "record", "account", "page_count", "proof"]);
         let id = entity.id;
         found = Some(format!("Entity {id} has this account. {record} Nothing proves page_count."));
     } else if let Ok(json::Page { id, number, page, proof, .. }) = Deserialize::deserialize(json) {
         let proof: PageProof = decode(&proof).context(FALSE_PROOF)?;
         proof.verify(id, number, header).context(FALSE_PROOF)?;
-        let page = judge("page", &page, describer.page(&proof.page))?;
+        let page = readers.judge(when, ("page", &page), |it| it.page(&proof.page))?;
         known.extend(["id", "number", "page", "proof"]);
         found = Some(format!("The proof is of page {number} of entity {id}. {page}"));
     }

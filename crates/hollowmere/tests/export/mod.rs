@@ -116,6 +116,47 @@ fn an_export_that_goes_on_from_a_copy_fills_the_tables_that_were_copied_first() 
     case.expect("replay --from whole --export out", true, "`actions` lacks the ticks 0 to 20");
 }
 
+/// Hides from every file where it ends, as release 0.2.0 wrote them.
+fn make_old(case: &Case) {
+    for (path, mut bytes) in files(case) {
+        if let Some(at) = bytes.windows(9).position(|it| it == b"last_tick") {
+            bytes[at] = b'_';
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_goes_on_from_a_copy_whose_files_do_not_say_where_they_end() {
+    for table in ["actions", "entities"] {
+        let case = Case::new(None);
+        case.expect("replay --from whole --export once", true, "Replayed 20");
+        case.expect("replay --from whole --to 3 --export early", true, "Replayed");
+        case.expect("replay --from whole --to 12 --work kept --export out", true, "");
+        let [early, copy] = ["early", "out"].map(|it| case.folder.path().join(it).join(table));
+        fs::remove_dir_all(&copy).unwrap();
+        fs::rename(early, copy).unwrap();
+        make_old(&case);
+        case.expect("replay --from whole --work kept --export out", false, "out lacks tick 4");
+        case.expect("replay --from whole --export out", true, "Replayed");
+        assert_eq!(tables(&case, "out"), tables(&case, "once"));
+    }
+}
+
+#[test]
+fn an_old_export_that_ended_in_ticks_without_actions_goes_on_from_its_work() {
+    let case = Case::new(Some(Lie::Silence(Tick(9), Tick(12))));
+    case.expect("replay --from whole --export once", true, "Replayed 20");
+    case.expect("replay --from whole --to 12 --work kept --export out", true, "");
+    make_old(&case);
+    case.expect(
+        "replay --from whole --work kept --export out",
+        true,
+        "ticks 9 to 12, which had no",
+    );
+    assert_eq!(tables(&case, "out"), tables(&case, "once"));
+}
+
 #[test]
 fn an_export_ends_before_the_first_bad_tick() {
     for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {

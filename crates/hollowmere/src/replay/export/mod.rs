@@ -3,6 +3,9 @@
 //! The three tables' files end at the same ticks, and the file of `ticks` is the last to get its name. So a later run
 //! goes on after that table, unless another is shorter, as in a copy of a running export. No file is ever removed, and the
 //! only ones that are replaced are this run's newest, and those that a kill left without their file of `ticks`.
+//!
+//! A file of release 0.2.0 does not say where it ends, so its table goes on after its last row. A replay may begin
+//! later than that only if `ticks` counts no action in between.
 
 mod table;
 
@@ -11,6 +14,7 @@ use anyhow::{Context, bail, ensure};
 use hollowmere_game::Json;
 use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
 use hollowmere_state::{Describer, Executed, Rulebook, World};
+use parquet::record::RowAccessor;
 use rayon::prelude::*;
 use std::{
     fs::{self, File},
@@ -18,7 +22,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use table::{Cell, Table};
+use table::{Cell, End, Table};
 
 const TICKS: &str = "message ticks {
     required int64 tick;
@@ -64,7 +68,8 @@ pub struct Export {
     actions: Table,
     entities: Table,
     gaps: Vec<Gap>,
-    /// The ticks of the files that are being written are `first..next`. Those before `unpublished` are readable.
+    /// The ticks of the files that are being written are `first..next`. Those before `unpublished` are readable,
+    /// or lie after the last row of an old file and had no action.
     first: Tick,
     unpublished: Tick,
     next: Tick,
@@ -97,8 +102,15 @@ impl Export {
                 );
             }
         }
-        actions.go_on_at(next, &firsts[1])?;
-        entities.go_on_at(next, &firsts[2])?;
+        let mut unpublished = next;
+        for (table, own) in [&mut actions, &mut entities].into_iter().zip(&firsts[1..]) {
+            unpublished = unpublished.min(match table.go_on_at(next, own)? {
+                End::Known => table.start,
+                End::AtLastRowOrLater => {
+                    first_with_actions(&ticks, &firsts[0], table.start)?.unwrap_or(next)
+                }
+            });
+        }
         for (name, firsts) in ["actions", "entities"].into_iter().zip(&firsts[1..]) {
             gaps.extend((firsts.is_empty() && next > Tick(0)).then(|| (name, Tick(0)..=next - 1)));
         }
@@ -114,7 +126,7 @@ impl Export {
             entities,
             gaps,
             first: next,
-            unpublished: next,
+            unpublished,
             next,
             row_count: 0,
             is_broken: false,
@@ -136,19 +148,39 @@ impl Export {
         tick == Tick(0) || tick < self.unpublished
     }
 
+    /// Whether a replay that begins after this tick also meets every tick that may lack rows.
+    pub fn is_sure_through(&self, tick: Tick) -> bool {
+        tick == Tick(0) || tick < self.first
+    }
+
     /// Takes the state from which the replay goes on.
     pub(super) fn begin(&mut self, world: &World, header: &Header) -> anyhow::Result<()> {
         ensure!(
             self.can_go_on_after(header.tick),
             "{} lacks tick {}, but the replay begins after tick {}; pass another --work, and no --since",
             self.folder.display(),
-            self.next,
+            self.unpublished,
             header.tick
         );
+        if !self.is_sure_through(header.tick) {
+            self.pass_over(header.tick);
+        }
         self.add(header, 0, |export| {
             let ids = Vec::from_iter(export.founding.world.first_ids().into_iter().flatten());
             ids.chunks(FIRST_IDS_AT_ONCE).try_for_each(|ids| export.add_entities(world, ids))
         })
+    }
+
+    /// The ticks up to `last` had no action, so only timers and migrations can have changed an entity in them.
+    fn pass_over(&mut self, last: Tick) {
+        let first = self.entities.start;
+        if first <= last {
+            eprintln!(
+                "The table `entities` has no row for the ticks {first} to {last}, which had no action. \
+                 If it was copied from a running export of 0.2.0, it may lack what timers did in them."
+            );
+        }
+        (self.first, self.next) = (last + 1, last + 1);
     }
 
     /// Takes a tick that came out as certified. One that the folder already has is passed over.
@@ -177,7 +209,7 @@ impl Export {
         let (first, last) = (self.first, self.next - 1);
         let published = self.tables().into_iter().try_for_each(|table| table.publish(first, last));
         self.note(published)?;
-        self.unpublished = self.next;
+        self.unpublished = self.unpublished.max(self.next);
         if are_final {
             self.tables().into_iter().for_each(Table::end_file);
             (self.first, self.row_count) = (self.next, 0);
@@ -292,6 +324,21 @@ fn claim(folder: &Path, founding: &Founding, is_empty: bool) -> anyhow::Result<(
     let exported = read_text(&path).with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(exported.trim() == world, "{} holds the export of another world", folder.display());
     Ok(())
+}
+
+/// The first tick from `from` on for which these files of `ticks` count an action.
+fn first_with_actions(ticks: &Table, firsts: &[Tick], from: Tick) -> anyhow::Result<Option<Tick>> {
+    let earlier = firsts.partition_point(|&first| first <= from).saturating_sub(1);
+    for &first in &firsts[earlier..] {
+        for row in ticks.read(first)? {
+            let row = row?;
+            let tick = Tick(row.get_long(0)?.cast_unsigned());
+            if tick >= from && row.get_long(2)? > 0 {
+                return Ok(Some(tick));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// The tick after the last one in these files of `ticks`, and the ticks that lack before it.

@@ -14,6 +14,7 @@ use parquet::{
         statistics::Statistics,
         writer::SerializedFileWriter,
     },
+    record::Row,
     schema::parser::parse_message_type,
 };
 use std::{
@@ -31,6 +32,12 @@ pub enum Cell {
     Null,
     Number(u64),
     Bytes(ByteArray),
+}
+
+/// Where a table's files end.
+pub enum End {
+    Known,
+    AtLastRowOrLater,
 }
 
 pub struct Table {
@@ -82,12 +89,17 @@ impl Table {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// The rows of one file.
+    pub fn read(
+        &self,
+        first: Tick,
+    ) -> anyhow::Result<impl Iterator<Item = parquet::errors::Result<Row>> + use<>> {
+        Ok(SerializedFileReader::new(File::open(self.path(first))?)?.into_iter())
+    }
+
     /// `next` is the first tick that `ticks` lacks. A copy of a running export can have this table end
     /// earlier, so it goes on from there. A kill can leave it with later ticks, whose rows will be passed over.
-    pub fn go_on_at(&mut self, next: Tick, firsts: &[Tick]) -> anyhow::Result<()> {
-        let newest = firsts.last().filter(|&&first| first < next);
-        let last = newest.map(|&first| self.last_tick_of(first)).transpose()?.flatten();
-        self.start = last.map_or(next, |last| last.saturating_add(1).min(next));
+    pub fn go_on_at(&mut self, next: Tick, firsts: &[Tick]) -> anyhow::Result<End> {
         for &first in firsts.iter().rev().filter(|&&first| first < next) {
             let about = self.metadata(first)?;
             let ticks = about.row_groups().last().and_then(|group| group.columns().first());
@@ -97,7 +109,15 @@ impl Table {
                 break;
             }
         }
-        Ok(())
+        let (start, end) = match firsts.last().filter(|&&first| first < next) {
+            None => (next, End::Known),
+            Some(&newest) => match self.last_tick_of(newest)? {
+                Some(last) => (last.saturating_add(1), End::Known),
+                None => (self.first_new.max(newest), End::AtLastRowOrLater),
+            },
+        };
+        self.start = start.min(next);
+        Ok(end)
     }
 
     fn last_tick_of(&self, first: Tick) -> anyhow::Result<Option<Tick>> {
