@@ -1,4 +1,4 @@
-//! The template's game as a program of its own, as docs/reference/native-rules.md describes it.
+//! The template's game as a program of its own, as docs/reference/native-rules.md describes it for older worlds.
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -16,6 +16,7 @@ const SCRIPTS: &[(&str, &str)] = &[
     ("soak::build::planted_bugs", concat!("'", env!("CARGO_BIN_EXE_xtask"), "' planted")),
     ("soak::build::unoptimised_and_years_off", ".ci/other-builds debug clock"),
     ("soak::build::other_processors", ".ci/other-builds aarch64 i686"),
+    ("soak::build::modules_on_arm", ".ci/other-builds arm-modules"),
     ("soak::outside", ".ci/outside"),
     (
         "soak::audit",
