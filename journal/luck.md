@@ -4,7 +4,7 @@
 One odd result is forgiven as a flipped bit, if another then comes 16 times in a row. With two odd results the witness stops, and names the tick, the action and the field.
 **Reason.** Retrying a split vote turned rules that toss a coin into a history that did not replay, and told the operators that all was well.
 A witness cannot see why two results differ. It can see that a bit flips once, and that bad rules keep on differing.
-**What remains.** A quorum can still agree at its first try. That is found afterwards if anybody dissented, and `replay` gets past the tick.
+**What remains.** A quorum can still agree at its first try. That is found afterwards if anybody dissented, and `replay` gets past the tick. So [no new world has such rules](bugs/new-worlds-on-native-rules.md).
 
 ## The problem
 

@@ -32,6 +32,12 @@ impl Draft {
     pub fn check(self, program: Program) -> anyhow::Result<(Founding, &'static Library)> {
         let founding = self.draft.check()?;
         program.check(&founding)?;
+        ensure!(
+            founding.founding_module().is_some() || !program.has_unguarded_rules_of(&founding),
+            "no new world is founded on the native rules of {:?}, since they can certify a tick that \
+             never replays; make their module with `hollowmere build`, and assemble with --module",
+            founding.game
+        );
         let library = program.library(&founding);
         ensure!(
             ModuleName::of(&self.module).map(|name| name.hash) == founding.founding_module(),

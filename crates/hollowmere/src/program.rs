@@ -1,4 +1,5 @@
-//! A program that runs one game's witnesses. A game in another crate needs only this:
+//! A program that runs one game's witnesses. A new game is a module, and needs no program of its own. A world that was
+//! founded on another game's native rules needs this one:
 //!
 //! ```no_run
 //! # use hollowmere_rules::Hollowmere as MyGame;
@@ -120,6 +121,12 @@ impl Program {
         );
         self.first_version(Some(version))?;
         check_params(self.game, &record.first_context()).map_err(|flaw| anyhow!(flaw))
+    }
+
+    /// Whether it has native rules of this world's game, and those are not Hollowmere's. Nothing keeps
+    /// such rules deterministic, or makes them end.
+    pub fn has_unguarded_rules_of(&self, record: &FoundingRecord) -> bool {
+        record.game == self.game.name() && record.game != Self::HOLLOWMERE.game.name()
     }
 
     /// The program's own module, if it has this hash.

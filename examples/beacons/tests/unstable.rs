@@ -28,6 +28,24 @@ async fn dev_prints_the_tick_the_action_and_the_field_of_a_coin_toss() {
     .await;
 }
 
+#[tokio::test]
+async fn an_operators_witness_executes_native_rules_twice_unless_it_is_told_not_to() {
+    within_time(async {
+        let world = World::start(tempfile::tempdir().unwrap(), UNSTABLE).await;
+        world.run("dev stop 0 1").await;
+        let _witnesses = [world.start_with(0, &["witness"]), world.start_as_an_operator(1)];
+        for witness in [0, 1] {
+            until(async || world.health(witness).await["phase"] == "signing").await;
+        }
+        let says_twice = |witness| {
+            let log = fs::read_to_string(world.folder(witness).join("witness.log")).unwrap();
+            log.contains("each tick of native rules is executed twice")
+        };
+        assert_eq!([0, 1].map(says_twice), [true, false]);
+    })
+    .await;
+}
+
 /// Three of four witnesses agree on most tosses, so in most runs one is certified before they stop.
 #[tokio::test]
 async fn a_coin_toss_halts_the_world_until_the_build_is_fixed_and_its_history_replays() {
@@ -245,9 +263,13 @@ impl World {
 
     /// Such a witness executes each tick only once.
     fn start_as_an_operator(&self, witness: usize) -> Child {
+        self.start_with(witness, &["witness", "--execute-twice=false"])
+    }
+
+    fn start_with(&self, witness: usize, arguments: &[&str]) -> Child {
         let log = fs::File::create(self.folder(witness).join("witness.log")).unwrap();
         let mut command = Command::new(UNSTABLE);
-        command.arg("witness").current_dir(self.folder(witness)).stderr(log);
+        command.args(arguments).current_dir(self.folder(witness)).stderr(log);
         command.kill_on_drop(true).spawn().unwrap()
     }
 

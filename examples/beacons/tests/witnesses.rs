@@ -14,7 +14,10 @@ use hollowmere::dev::controls::View;
 use hollowmere_client::{Event, Fate, Player, join};
 use hollowmere_game::{Entity, WorldParams};
 use hollowmere_kit::{Project, TestWorld};
-use hollowmere_protocol::{EntityId, Founding, Tick, keys::SecretKey};
+use hollowmere_protocol::{
+    EntityId, Founding, Tick,
+    keys::{SecretKey, WitnessKey},
+};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
@@ -26,15 +29,39 @@ const NATIVE: &str = env!("CARGO_BIN_EXE_beacons");
 async fn a_second_game_is_played_amended_and_replayed_on_real_witnesses() {
     let home = tempfile::tempdir().unwrap();
     // Only so that a broken world ends the test.
-    tokio::time::timeout(Duration::from_mins(15), story(home.path(), None)).await.unwrap();
+    tokio::time::timeout(Duration::from_mins(15), story(home.path(), None, None)).await.unwrap();
 }
 
 /// The program that runs it has no native rules of this game.
 #[tokio::test]
 async fn so_is_its_module_by_the_stock_program() {
     let (home, module) = (tempfile::tempdir().unwrap(), module());
-    let story = story(home.path(), Some(module.to_str().unwrap()));
+    let story = story(home.path(), module.to_str(), module.to_str());
     tokio::time::timeout(Duration::from_mins(15), story).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_world_of_native_rules_votes_their_module_in() {
+    let (home, module) = (tempfile::tempdir().unwrap(), module());
+    let story = story(home.path(), None, module.to_str());
+    tokio::time::timeout(Duration::from_mins(15), story).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_new_world_is_founded_on_the_module_and_not_on_the_native_rules() {
+    let (home, mut cards) = (tempfile::tempdir().unwrap(), String::new());
+    for seed in 0..4 {
+        let card = WitnessKey::from_seed(&[seed; 32]).card(&format!("witness-{seed}"));
+        fs::write(home.path().join(&card.name), serde_json::to_vec(&card).unwrap()).unwrap();
+        cards += &format!(" {}", card.name);
+    }
+    let assemble = format!(
+        "found assemble --name new --starts 1day --entities 2000 --state-mb 1 --citizen-slots 16 {cards}"
+    );
+    let refusal = refusal(home.path(), &assemble).await;
+    assert!(refusal.contains("no new world is founded on the native rules"), "{refusal}");
+    assert!(!home.path().join("draft.json").exists());
+    run(home.path(), NATIVE, &format!("{assemble} --module {}", module().display())).await;
 }
 
 #[test]
@@ -68,7 +95,8 @@ fn stock() -> String {
     Path::new(NATIVE).with_file_name("hollowmere").display().to_string()
 }
 
-async fn story(home: &Path, module: Option<&str>) {
+/// `module` has the first rules and `next_module` the second, unless they are native.
+async fn story(home: &Path, module: Option<&str>, next_module: Option<&str>) {
     let program = &module.map_or(NATIVE.into(), |_| stock());
     let rules = module.map(|file| format!("--module={file}"));
     let mut dev = Command::new(program);
@@ -108,10 +136,13 @@ async fn story(home: &Path, module: Option<&str>) {
         assert!(stock("act verb Forage").await.contains("Found (sparks "));
         assert!(stock(r#"act verb {"Bid":{"sparks":99}}"#).await.contains("TooPoor"));
         assert!(stock("look around").await.contains("Player (name Ada)"));
+        let vote = "amend --rules-version 2 --first-tick 9999 --config dev-world/witness-0/hollowmere.toml";
+        assert!(refusal(home, vote).await.contains("was founded on a module"));
     }
 
     run(home, program, "dev stop 3").await;
-    let first_tick = amend(home, program, &rules.unwrap_or_default(), &mut ada).await;
+    let rules = next_module.map(|file| format!("--module={file}")).unwrap_or_default();
+    let first_tick = amend(home, program, &rules, &mut ada).await;
     // Only version 2 finds more than 6 sparks, and only by doubling.
     loop {
         let (tick, outcome) = perform(&mut ada, Verb::Forage).await;
@@ -188,6 +219,15 @@ fn holders(player: &Player) -> Vec<EntityId> {
         }
     }
     holders
+}
+
+/// What the program with the native rules says as it fails.
+async fn refusal(home: &Path, arguments: &str) -> String {
+    let mut command = Command::new(NATIVE);
+    let output =
+        command.args(arguments.split_whitespace()).current_dir(home).output().await.unwrap();
+    assert!(!output.status.success(), "{arguments} was not refused");
+    String::from_utf8(output.stderr).unwrap()
 }
 
 async fn run(home: &Path, program: &str, arguments: &str) -> String {

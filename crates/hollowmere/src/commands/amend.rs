@@ -77,6 +77,15 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         "this program has no native rules of {:?}; name a --module",
         founding.game
     );
+    ensure!(
+        candidate.is_some()
+            || version == 0
+            || founding.founding_module().is_none()
+            || founding.game == Program::HOLLOWMERE.game.name(),
+        "this world was founded on a module, and native rules of {:?} can certify a tick that never \
+         replays; name a --module",
+        founding.game
+    );
     let range = founding.tick_work_range();
     ensure!(
         tick_work.is_none_or(|cap| range.contains(&cap)),

@@ -11,7 +11,7 @@ use futures::{
 use hollowmere_host::time::Monotonic;
 use hollowmere_network::Inbox;
 use hollowmere_protocol::keys::WitnessKey;
-use hollowmere_witness::{self as witness, Handle, Role};
+use hollowmere_witness::{self as witness, Handle, Role, Twice};
 
 use crate::{
     Program, follower,
@@ -28,9 +28,10 @@ pub struct Args {
     /// Stop when standard input closes, so as not to outlive the program that started it.
     #[arg(long, help_heading = "Options")]
     until_stdin_closes: bool,
-    /// Execute each tick twice before signing it, to find nondeterministic rules, as `dev` does.
-    #[arg(long, help_heading = "Options")]
-    execute_twice: bool,
+    /// Execute each tick twice before signing it, to find nondeterministic rules [default: while
+    /// another game's native rules are in force].
+    #[arg(long, help_heading = "Options", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    execute_twice: Option<bool>,
 }
 
 pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
@@ -55,7 +56,11 @@ fn wait_for(disks: Option<afresh::Disks>, until_stdin_closes: bool) -> anyhow::R
     })
 }
 
-fn run_node(node: Node, until_stdin_closes: bool, execute_twice: bool) -> anyhow::Result<()> {
+fn run_node(
+    node: Node,
+    until_stdin_closes: bool,
+    execute_twice: Option<bool>,
+) -> anyhow::Result<()> {
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
     node.runner().start(|context| async move {
@@ -81,8 +86,18 @@ fn start_witness(
     context: &Monotonic<Context>,
     node: &Node,
     key: &WitnessKey,
-    executes_twice: bool,
+    execute_twice: Option<bool>,
 ) -> anyhow::Result<Handle> {
+    let executes_twice = match execute_twice {
+        Some(true) => Twice::Always,
+        None if node.program.has_unguarded_rules_of(&node.founding) => {
+            tracing::info!(
+                "each tick of native rules is executed twice; a module needs no such guard"
+            );
+            Twice::UnderNativeRules
+        }
+        Some(false) | None => Twice::Never,
+    };
     let (key, inbox) = (key.clone(), Inbox::new(node.founding.committees.newest().size()));
     let outbox = node.connect(&key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;

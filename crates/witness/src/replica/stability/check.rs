@@ -139,6 +139,17 @@ impl SplitVote {
 pub struct Memory {
     pub unstable: Option<Unstable>,
     pub split: Option<Arc<Writes>>,
-    /// See [`Config::executes_twice`](crate::Config::executes_twice).
-    pub executes_twice: bool,
+    pub executes_twice: Twice,
+}
+
+/// When a tick is previewed only after executing it twice. With four witnesses that catches rules that toss a coin in 99%
+/// of their ticks, where dissent alone catches 87%. It doubles the time to execute, and a module cannot toss a coin. So the
+/// program turns it on only for `dev` and for another game's native rules: see `journal/luck.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Twice {
+    #[default]
+    Never,
+    /// Until a module is in force.
+    UnderNativeRules,
+    Always,
 }

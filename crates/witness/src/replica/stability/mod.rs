@@ -20,7 +20,7 @@
 mod check;
 mod tally;
 
-pub use check::{Case, Check, Checked, Memory, SplitVote, Unstable};
+pub use check::{Case, Check, Checked, Memory, SplitVote, Twice, Unstable};
 pub use tally::STREAK;
 
 use super::phase::Readiness;
@@ -77,7 +77,7 @@ impl StuckTick {
 /// For one state. One [`Check`] runs at a time.
 #[derive(Default)]
 pub struct Stability {
-    executes_twice: bool,
+    executes_twice: Twice,
     /// What this build computed in the last split vote.
     noted: Option<Arc<Writes>>,
     /// The last result that was offered for a note.
@@ -128,11 +128,22 @@ impl Stability {
 
     /// How often a result must have come before it is previewed. A tick without actions runs no rules.
     /// `late_ms` is how long after its boundary the tick was executed.
-    pub fn executions_needed(&self, result: &Header, has_actions: bool, late_ms: i64) -> usize {
+    pub fn executions_needed(
+        &self,
+        result: &Header,
+        has_actions: bool,
+        is_native: impl FnOnce() -> bool,
+        late_ms: i64,
+    ) -> usize {
         let is_second_try = self.retracted.contains(&result.tick)
             || self.contradicts_note(result)
             || has_actions && late_ms >= LONG_HALT_MS && self.stuck_tick.may_be(result.tick);
-        if is_second_try { STREAK } else { 1 + usize::from(has_actions && self.executes_twice) }
+        let is_doubted = match self.executes_twice {
+            Twice::Never => false,
+            Twice::UnderNativeRules => is_native(),
+            Twice::Always => true,
+        };
+        if is_second_try { STREAK } else { 1 + usize::from(has_actions && is_doubted) }
     }
 
     /// How often this result is known to have come in a row.

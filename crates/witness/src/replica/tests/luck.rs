@@ -361,14 +361,16 @@ fn a_review_rests_four_times_as_long_as_it_works() {
 }
 
 #[test]
-fn a_dev_world_previews_a_tick_only_after_executing_it_twice() {
-    let mut story = Story::seasoned();
-    story.recall(Memory { executes_twice: true, ..Memory::default() });
-    let machine = Machine::new(&story, |at| at > 1 && at % 2 == 1);
-    let second = story.certify(&machine, Tick(2), Draw::CERTAIN);
-    assert_eq!(machine.count(), 2);
-    story.order_draw(Tick(3), Draw::CERTAIN);
-    story.work_on(&machine, 0);
-    assert_eq!(story.previewed(), [second.state_hash()]);
-    story.assert_stopped_at(3);
+fn a_dev_world_or_one_of_native_rules_previews_a_tick_only_after_executing_it_twice() {
+    for executes_twice in [Twice::Always, Twice::UnderNativeRules] {
+        let mut story = Story::seasoned();
+        story.recall(Memory { executes_twice, ..Memory::default() });
+        let machine = Machine::new(&story, |at| at > 1 && at % 2 == 1);
+        let second = story.certify(&machine, Tick(2), Draw::CERTAIN);
+        assert_eq!(machine.count(), 2);
+        story.order_draw(Tick(3), Draw::CERTAIN);
+        story.work_on(&machine, 0);
+        assert_eq!(story.previewed(), [second.state_hash()]);
+        story.assert_stopped_at(3);
+    }
 }
