@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::writer::MakeWriterExt};
 
 /// Our own crates say what changed; libraries speak only when something is broken.
 const QUIET: &str = "error,hollowmere=info";
@@ -46,7 +46,8 @@ pub struct Args {
 impl Args {
     /// Call once, before anything logs.
     pub fn init(&self) -> anyhow::Result<()> {
-        let logs = tracing_subscriber::fmt().with_env_filter(self.filter()?).with_writer(|| Queue);
+        let queue = (|| Queue).with_filter(|line| !is_noise_of_a_stop(line.target()));
+        let logs = tracing_subscriber::fmt().with_env_filter(self.filter()?).with_writer(queue);
         let (queue, entries) = mpsc::sync_channel(QUEUED_LINES_MAX);
         let writer = thread::Builder::new().name("logging".into());
         writer.spawn(|| write_lines(entries)).context("cannot start a thread")?;
@@ -71,6 +72,11 @@ impl Args {
         }
         EnvFilter::try_new(filter).context("in --log-filter")
     }
+}
+
+/// A stop ends tasks in any order, and this library logs an error if its task outlives the one that feeds it.
+fn is_noise_of_a_stop(target: &str) -> bool {
+    target.starts_with("commonware_resolver") && crate::process::is_stopping()
 }
 
 /// For a process that is about to end. Returns false if standard error is stalled.

@@ -89,6 +89,11 @@ impl BlockedStops {
     }
 }
 
+/// Whether SIGTERM or Ctrl-C has come.
+pub fn is_stopping() -> bool {
+    STOP.initialized()
+}
+
 /// Ends at SIGTERM or Ctrl-C. From this call on, neither ends the process.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{SignalKind, signal};
