@@ -30,6 +30,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [record-load](record-load.md) | What did one witness need to hold 190,000 actions a second, and how far is it from the floor? |
 | [doors at the record](doors-at-the-record.md) | Why did doors refuse a load that the machines bore, and who leaves a late witness? |
 | [barriers](barriers.md) | Why did a tick take three times its share of the cores, and what does a busy neighbour cost now? |
+| [turns](turns.md) | Which checks can a module's code do without, and when are pages worth reading ahead? |
+| [after-the-turns](after-the-turns.md) | What does a tick cost beside its turns, and which step need not wait for a stalled thread? |
+| [gateway-wakings](gateway-wakings.md) | What does a gateway wake for? |
 | [allocator](allocator.md) | Is an allocator of our own worth its risk? |
 | [flat-state](flat-state.md) | How do entities change in place, while a world stays a value? |
 | [hashing-in-lanes](hashing-in-lanes.md) | How are thousands of short inputs hashed side by side? |
@@ -87,6 +90,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [page-reads](page-reads.md) | How are cold pages read cheaply? |
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
 | [writing-history](writing-history.md) | What does it cost to keep an action? |
+| [bytes-once](bytes-once.md) | How often does a witness go over an action's bytes? |
 | [founding](founding.md) | How do strangers start a world? |
 | [committee](committee.md) | Whose keys count for a tick, so that seats can change hands later? |
 | [succession](succession.md) | How does a running witness change committees, with no fork, no halt and no late tick? |
@@ -166,6 +170,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [upgrades](upgrades.md) | How does any change to what a tick computes begin, while witnesses install it one at a time? |
 | [relay feed](relay-feed.md) | How does a machine without the state serve a witness's players? |
 | [record night](record-night.md) | Does the target hold, with relays, spectators, failures and cheats? |
+| [night behind relays](night-behind-relays.md) | Why did players open so many connections, and wait 5 s behind relays? |
+| [the night again](the-night-again.md) | What does the night take now, and what stands in the way? |
 | [falling behind](falling-behind.md) | Why does a witness on a busy host stay behind after a short queue? |
 | [sweeps](sweeps.md) | How does the cost of old ticks grow with the ticks wanted, and not with the players? |
 | [fates without ticks](fates-without-ticks.md) | How does a player learn a fate on a full link, or in line? |
@@ -630,7 +636,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [old state made the archive missing](bugs/old-state-made-the-archive-missing.md) | a state from a backup made the true archive "missing" | fixed |
 | [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | open |
 | [refused notice hid halts](bugs/refused-notice-hid-halts.md) | one refused notice kept later halts from being posted | fixed |
-| [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | open |
+| [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | fixed for players |
 | [relay under two urls](bugs/relay-under-two-urls.md) | two URLs of one relay broke its link several times a second | fixed |
 | [reserve was never taken again](bugs/reserve-was-never-taken-again.md) | a witness that once started on a full disk never took its reserve | fixed |
 | [restart ended on unreadable settings](bugs/restart-ended-on-unreadable-settings.md) | a witness that restarted itself ended if it could not read its settings | fixed |
@@ -642,12 +648,12 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [small logs after a long halt](bugs/small-logs-after-a-long-halt.md) | small logs after a long halt | open |
 | [stolen cores in a bare quorum](bugs/stolen-cores-in-a-bare-quorum.md) | stolen cores slow a bare quorum | open |
 | [strangers text in the terminal](bugs/strangers-text-in-the-terminal.md) | `--json` passed controls to the terminal, and plain output garbled many scripts | fixed |
-| [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | open |
+| [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | fixed |
 | [verify refused true answers](bugs/verify-refused-true-answers.md) | `verify` called an honest witness's entities false | fixed |
 | [tests that raced on a crowded machine](bugs/tests-that-raced-on-a-crowded-machine.md) | tests that raced on a crowded machine | fixed |
 | [a flooders door](bugs/a-flooders-door.md) | actions expire at the door of a witness that floods | open |
 | [stale notes of disks](bugs/stale-notes-of-disks.md) | sound nodes were refused for a note that was out of date | fixed |
-| [the keys disk is not held](bugs/the-keys-disk-is-not-held.md) | the key's disk is neither held nor watched | open |
+| [the keys disk is not held](bugs/the-keys-disk-is-not-held.md) | the key's disk is neither held nor watched | fixed |
 | [deed at the start of a halt](bugs/deed-at-the-start-of-a-halt.md) | `act write` fails if a halt begins just after it starts | open |
 | [ended key counted as copied](bugs/ended-key-counted-as-copied.md) | the page forgot a replaced key whose only copy it refused | fixed |
 | [old tab deletes replaced key](bugs/old-tab-deletes-replaced-key.md) | an open tab of 0.2.0 deleted the key that a new tab replaced | fixed |
@@ -655,3 +661,10 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [recovery silent on old storage](bugs/recovery-silent-on-old-storage.md) | a finished recovery raised no alarm in a browser that had last run 0.2.0 | fixed |
 | [silent host at a first visit](bugs/silent-host-at-a-first-visit.md) | the page gave up on a host that was silent once | fixed |
 | [taker hides behind a second key](bugs/taker-hides-behind-a-second-key.md) | whoever recovered a citizen could hide behind a second key | fixed |
+| [a clean stop logged an error](bugs/a-clean-stop-logged-an-error.md) | a clean stop logged an error | fixed |
+| [a search after every move](bugs/a-search-after-every-move.md) | a search after every move | fixed |
+| [a stall counted as a full link](bugs/a-stall-counted-as-a-full-link.md) | a stall counted as a full link | fixed |
+| [a stalling witness slowed its relay](bugs/a-stalling-witness-slowed-its-relay.md) | a stalling witness slowed its relay | fixed |
+| [modules were untried on arm](bugs/modules-were-untried-on-arm.md) | nobody had run a module on ARM | fixed |
+| [new worlds on native rules](bugs/new-worlds-on-native-rules.md) | new worlds could be founded on rules that nothing guards | fixed |
+| [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |
