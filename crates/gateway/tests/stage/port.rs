@@ -5,7 +5,8 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_client::Socket;
 use hollowmere_gateway::{
-    Config, Delivered, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts, Upcoming,
+    Config, Delivered, Gateway, LaneLoad, Limits, NextSeal, Recent, Serving, Source, Status,
+    TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
@@ -133,6 +134,22 @@ impl Source for Backstage {
 
     fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
         self.upcoming.subscribe()
+    }
+
+    fn takes_actions(&self) -> bool {
+        self.recent.borrow().newest_if_current().is_some()
+    }
+
+    fn hops(&self) -> Option<u8> {
+        self.takes_actions().then_some(0)
+    }
+
+    fn until_seal(&self) -> Option<NextSeal> {
+        None
+    }
+
+    fn lane_load(&self) -> LaneLoad {
+        LaneLoad::default()
     }
 
     fn room(&self) -> usize {

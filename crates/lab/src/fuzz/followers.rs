@@ -7,7 +7,8 @@ use super::{
 use bytes::Bytes;
 use futures::future::{BoxFuture, join, ready};
 use hollowmere_gateway::{
-    Config, Gateway, Limits, LinkServer, Origin, Recent, Serving, Source, Status, TickReceipts,
+    Config, Delivered, Gateway, LaneLoad, Limits, LinkServer, NextSeal, Origin, Recent, Serving,
+    Source, Status, TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::{
@@ -58,6 +59,28 @@ impl Source for Echo {
         Box::pin(ready(true))
     }
 
+    fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
+        watch::channel(None).1
+    }
+
+    fn takes_actions(&self) -> bool {
+        true
+    }
+
+    fn hops(&self) -> Option<u8> {
+        Some(0)
+    }
+
+    fn until_seal(&self) -> Option<NextSeal> {
+        None
+    }
+
+    fn lane_load(&self) -> LaneLoad {
+        LaneLoad::default()
+    }
+
+    fn delivered(&self, _: Delivered) {}
+
     fn room(&self) -> usize {
         1 << 20
     }
@@ -78,6 +101,10 @@ impl Source for Echo {
 
     fn answer(&self, _: Topic, request: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(ready(request))
+    }
+
+    fn answer_from_history(&self, request: Bytes) -> BoxFuture<'_, (Bytes, usize)> {
+        Box::pin(ready((request, 0)))
     }
 }
 
