@@ -26,7 +26,7 @@ From the 76th second on they were 7 to 12 ticks behind, which is what a [trailin
 | Suspect | Finding |
 | --- | --- |
 | Players who stay | **Yes.** [A refusal paused their budget](bugs/players-who-stayed-at-a-late-gateway.md), and trailing is just short of the lag that ended such a pause. |
-| The measured pace | **In a small trial.** [A witness that stalls halved it](bugs/a-stalling-witness-slowed-its-relay.md). A [stall of the relay's own](bugs/a-stall-counted-as-a-full-link.md) counted as a full link. |
+| The measured pace | **In a small trial.** [A witness that stalls halves it](bugs/a-stalling-witness-slowed-its-relay.md). A [stall of the relay's own](bugs/a-stall-counted-as-a-full-link.md) counted as a full link. |
 | The witness that was a minute behind | No. A witness stops serving 2 s behind, and its relay then sends everybody away. |
 | The first relay's fourfold share | Only in the first seconds. At the peak, the gateways that lost most had 1.3 to 1.6 times the mean of actions. |
 | The link | The median spectator had a tick 160 ms after the median player, with about 10 MB between them. That is 500 Mbit/s, of which the mean relay's players need 150. Spectators get the rest, and are late first. |
