@@ -58,3 +58,22 @@ impl Crowding {
         if self.strain >= PATIENCE_TICKS { players.saturating_sub(self.share) } else { 0 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A relay of 0.2.0 takes whatever its witness's pulse says for demands, as `share_by` does.
+    #[test]
+    fn a_relay_that_knows_nothing_of_trailing_has_its_share_back_as_soon_as_that_ends() {
+        let usual = LaneLoad { own: 300, median: 300 };
+        for ticks in [1, 5, 100] {
+            let mut crowding = Crowding::new(50);
+            for load in [vec![usual; 20], vec![LaneLoad::TRAILING; ticks]].concat() {
+                crowding.share_by(160, load);
+            }
+            let share = crowding.share_by(160, usual);
+            assert!(share > 160, "{share} after {ticks} ticks");
+        }
+    }
+}

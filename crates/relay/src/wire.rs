@@ -70,7 +70,7 @@ pub struct Pulse {
     /// `None` while it knows that it is behind.
     pub newest: Option<Tick>,
     pub has_lease: bool,
-    /// What its own lane and the median one demand.
+    /// What its own lane and the median one demand, or that it [trails](hollowmere_gateway::LaneLoad::TRAILING).
     pub lane_load: (u32, u32),
     pub summary: Summary,
     pub handovers: Vec<Handover>,

@@ -54,7 +54,13 @@ pub struct LaneLoad {
 
 impl LaneLoad {
     /// Of a witness that has the ticks much later than the others, and so should have no players.
-    pub const TRAILING: Self = Self { own: u32::MAX, median: 0 };
+    /// It is tiny, since a relay of 0.2.0 takes it into its averages, where a large one would linger.
+    pub const TRAILING: Self = Self { own: 1, median: 0 };
+
+    /// Of any other witness. A demand of 1 is the last trace of one that fades.
+    pub(crate) fn new(own: u32, median: u32) -> Self {
+        Some(Self { own, median }).filter(|&load| load != Self::TRAILING).unwrap_or_default()
+    }
 }
 
 /// What a lane can still take.
@@ -164,6 +170,12 @@ impl Door {
 mod tests {
     use super::*;
     use crate::testing::Scene;
+
+    #[test]
+    fn a_fading_demand_in_an_idle_world_is_not_taken_for_trailing() {
+        assert!((0..10).all(|own| LaneLoad::new(own, 0) != LaneLoad::TRAILING));
+        assert_eq!(LaneLoad::new(9, 0), LaneLoad { own: 9, median: 0 });
+    }
 
     #[test]
     fn the_witnesss_newest_own_actions_get_a_full_lanes_next_room_and_no_more() {
