@@ -77,7 +77,7 @@ In that run seven witnesses saved their ticks 1.1 to 3.8 s after the boundary, w
 | The same from a quorum's attestations | Not built. Cheats who attest falsely would make every honest witness seem late. |
 | **The part of the time in which a quorum has attested a tick that is not yet executed here** | Chosen, with a third as the limit. The 22 quickest honest witnesses never trail. |
 
-The gateway then has no share, and says `Crowded`, which clients of 0.2.0 know. A relay learns it from the lane's load in its witness's pulse, and one of 0.2.0 keeps a 16th of its places.
+The gateway then has no share, and says `Crowded`, which clients of 0.2.0 know. A relay learns it from the lane's load in its witness's pulse, and one of 0.2.0 [follows late](bugs/a-blip-emptied-an-older-relay.md) and keeps a 16th of its places. A witness that stalls whole or saves slowly [does not trail](bugs/a-stalled-witness-keeps-its-players.md).
 Among seven simulated witnesses, of which one was about 300 ms late, that one kept all 57 players before, and now loses them.
 
 ## The phantoms' leader
@@ -89,3 +89,6 @@ Founding the world later failed too: a first term is lost if witnesses meet long
 
 `a_leader_that_always_leaves_the_newest_batches_for_the_next_cut_has_nothing_refused`, `ticks_that_are_later_in_step_with_their_work_are_no_queue` and `a_witness_that_has_the_ticks_much_later_than_the_others_sheds_its_players` were each seen failing with the old rule.
 The brake's model now adds execution to a tick's time. Its expected failure, of a slow leader, needs a delay of 400 ms in place of 300.
+
+A tester (model) found two of the brake's tests too lenient. That of a hidden limit left the model's new execution out of its bound of 1,600 ms, and now counts it. It passes with less room: **the worst tick is 1,442 ms later than an idle one, where the old rule gives 633**, at 49,000 units a tick against 50,200.
+The test of ticks that are later in step with their work had a fixed delay, and now has 3 µs for each unit in a closed loop. The old rule fails it, at 53,000 of 80,000 units.
