@@ -18,4 +18,6 @@
 
 **Cost.** A witness that stalls can halve its relay's pace again.
 
+**Left.** A link that is offered a quarter more than it carries [still queues](../relay-uplink.md#what-remains) for about 400 ms at p90, as it did before f5f140e5. In one run of each, neither build said goodbye to anybody.
+
 **Test.** `a_queue_that_lets_its_stamps_out_together_lowers_the_pace`. With the readings passed through the old rule it was seen failing, at 40 Mbit/s on a link of 12. It models the link, and does not run `measure` itself.
