@@ -12,7 +12,7 @@ use wasmtime::{InstancePre, Store, Trap, TypedFunc};
 pub const USUAL_BYTES: usize = 1 << 20;
 /// For the engine's own frames below and above the module's, the ledger's among them.
 const ENGINE_BYTES: usize = 256 << 10;
-/// For the two small functions that [`rewrite`] adds to a call, and Wasmtime's way into it.
+/// For the two small functions that [`rewrite`] adds below and above the module's, and Wasmtime's way into it.
 const ADDED_BYTES: usize = 4 << 10;
 
 /// With the frames of the engine, for a module that needs so many bytes itself.

@@ -352,6 +352,30 @@ fn memory_grows_to_256_mib_and_no_further() {
     assert_v8_agrees(&[taped]);
 }
 
+#[test]
+fn a_bulk_write_that_takes_the_last_fuel_is_the_last_thing_that_a_call_does() {
+    let fail = r#"(import "hollowmere1" "fail" (func $fail (param i32 i32)))"#;
+    let least_fuel = |write: &str, length: u64| {
+        let body = format!(
+            "({write} (i32.const 9000) (i32.const 0) (i32.const {length}))
+            (call $fail (i32.const 0) (i32.const 0))"
+        );
+        let module = load(&handmade(fail, &body));
+        (0..2000).find(|&fuel| {
+            let rules = Observed::leak(module, move |module, context, entry, ledger, _| {
+                module.call(context, entry, ledger, &mut { fuel })
+            });
+            !matches!(apply(rules, 0).0, Ending::OutOfFuel)
+        })
+    };
+    for write in ["memory.fill", "memory.copy"] {
+        let base = least_fuel(write, 0).unwrap();
+        for length in [4, 512, 513, 4000] {
+            assert_eq!(least_fuel(write, length), Some(base + length / 4), "{write} of {length}");
+        }
+    }
+}
+
 /// journal/bugs/limit-on-address-space.md
 #[test]
 #[should_panic(expected = "GiB of address space")]
