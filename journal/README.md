@@ -664,7 +664,16 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [a clean stop logged an error](bugs/a-clean-stop-logged-an-error.md) | a clean stop logged an error | fixed |
 | [a search after every move](bugs/a-search-after-every-move.md) | a search after every move | fixed |
 | [a stall counted as a full link](bugs/a-stall-counted-as-a-full-link.md) | a stall counted as a full link | fixed |
-| [a stalling witness slowed its relay](bugs/a-stalling-witness-slowed-its-relay.md) | a stalling witness slowed its relay | fixed |
+| [a stalling witness slows its relay](bugs/a-stalling-witness-slowed-its-relay.md) | a stalling witness slows its relay | open |
+| [a relay was blind to its queue](bugs/a-relay-was-blind-to-its-queue.md) | a relay did not notice that its link had become slower | fixed |
+| [a blip emptied an older relay](bugs/a-blip-emptied-an-older-relay.md) | a witness's blip made its relay of 0.2.0 shed players for 30 s | fixed |
+| [a stalled witness keeps its players](bugs/a-stalled-witness-keeps-its-players.md) | a witness that stalls whole or saves slowly does not trail | open |
+| [relays do not recover from a storm](bugs/relays-do-not-recover-from-a-storm.md) | at 250,000 players, relays that fell behind sent everybody away again and again | open |
+| [the lab hid the upcoming tick](bugs/the-lab-hid-the-upcoming-tick.md) | in a workload with a cheat, every relay had its ticks late | fixed |
+| [added branches beat the limits on compiling](bugs/added-branches-beat-the-limits-on-compiling.md) | a valid module of 44 kB took 25 s and 4.7 GB to compile | fixed |
+| [bulk writes merged all locals](bugs/bulk-writes-merged-all-locals.md) | bulk writes of unknown length took 9 times the memory to compile | fixed |
+| [a whole old export was refused](bugs/whole-old-export-was-refused.md) | an export of 0.2.0 was refused if its last action was a seat's | fixed |
+| [the key's disk came back unnoticed](bugs/the-keys-disk-came-back-unnoticed.md) | no tick was noted beside the key again | fixed |
 | [modules were untried on arm](bugs/modules-were-untried-on-arm.md) | nobody had run a module on ARM | fixed |
 | [new worlds on native rules](bugs/new-worlds-on-native-rules.md) | new worlds could be founded on rules that nothing guards | fixed |
 | [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |

@@ -1,6 +1,6 @@
 # What the record night lost behind its relays
 
-**Decision.** The feed and the way of actions stay as they are. We fixed how clients leave a late gateway, how they search after a move, and two ways in which a stall made a relay's link seem full.
+**Decision.** The feed and the way of actions stay as they are. We fixed how clients leave a late gateway, how they search after a move, and one of two ways in which a stall made a relay's link seem full.
 **Reason.** A relay passes 11,000 actions a second on without delay, and applies a full tick in 23 to 36 ms, before its certificate. The time was lost at a few gateways, whose players could not leave.
 [The night's report](record-night.md) had no figures by gateway, so its causes are inferred, and were reproduced small. The report now has `gateways` and `connections_for`.
 
@@ -32,7 +32,7 @@ From the 76th second on they were 7 to 12 ticks behind, which is what a [trailin
 | The link | The median spectator had a tick 160 ms after the median player, with about 10 MB between them. That is 500 Mbit/s, of which the mean relay's players need 150. Spectators get the rest, and are late first. |
 | The feed | Not its processor time. For 114,000 actions and 3,900 players it has 2.5 MB. Writing took 39 and 32 ms in two runs of `feed_cost`, and applying 36 and 23 ms on 4 threads. A third of that is compression. |
 
-**Not explained:** the median player had a tick 350 ms after its first certificate, and half a round and the way explain about 150. The rest may be the feed's 2.5 MB on a witness's busy link.
+**Not explained:** the median player had a tick 350 ms after its first certificate, and half a round and the way explain about 150. Much of the rest was probably [a bug of the lab](bugs/the-lab-hid-the-upcoming-tick.md).
 With `RUST_LOG=hollowmere_relay=debug`, a relay now logs how long after each certificate it was ready.
 
 ## The busiest door
