@@ -158,6 +158,22 @@ fn an_old_export_that_ended_in_ticks_without_actions_goes_on_from_its_work() {
 }
 
 #[test]
+fn so_does_one_whose_last_actions_were_those_of_seats() {
+    let case = Case::with(20, Some(9), Some(Lie::Silence(Tick(1), Tick(3))));
+    case.expect("replay --from whole --export once", true, "Replayed 20");
+    case.expect("replay --from whole --to 3 --work kept --export out", true, "");
+    make_old(&case);
+    let go_on = "replay --from whole --work kept --export out";
+    // Only `actions` shows whose they were.
+    let [actions, away] = ["out/actions", "away"].map(|it| case.folder.path().join(it));
+    fs::rename(&actions, &away).unwrap();
+    case.expect(go_on, false, "out lacks tick 1");
+    fs::rename(&away, &actions).unwrap();
+    case.expect(go_on, true, "ticks 1 to 3, which had no");
+    assert_eq!(tables(&case, "out"), tables(&case, "once"));
+}
+
+#[test]
 fn an_export_ends_before_the_first_bad_tick() {
     for lie in [Lie::State(Tick(9)), Lie::Signature(Tick(9))] {
         let case = Case::new(Some(lie));

@@ -5,7 +5,7 @@
 //! only ones that are replaced are this run's newest, and those that a kill left without their file of `ticks`.
 //!
 //! A file of release 0.2.0 does not say where it ends, so its table goes on after its last row. A replay may begin
-//! later than that only if `ticks` counts no action in between.
+//! later than that only if `ticks` counts no action in between that would have given it a row.
 
 mod table;
 
@@ -17,6 +17,7 @@ use hollowmere_state::{Describer, Executed, Rulebook, World};
 use parquet::record::RowAccessor;
 use rayon::prelude::*;
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -59,6 +60,8 @@ const FIRST_IDS_AT_ONCE: usize = 100_000;
 /// A table's name, and ticks that it lacks.
 type Gap = (&'static str, RangeInclusive<Tick>);
 
+type ActionCounts = BTreeMap<Tick, i64>;
+
 pub struct Export {
     folder: PathBuf,
     _lock: File,
@@ -69,7 +72,7 @@ pub struct Export {
     entities: Table,
     gaps: Vec<Gap>,
     /// The ticks of the files that are being written are `first..next`. Those before `unpublished` are readable,
-    /// or lie after the last row of an old file and had no action.
+    /// or lie after the last row of an old file and had no action that gives it one.
     first: Tick,
     unpublished: Tick,
     next: Tick,
@@ -102,15 +105,21 @@ impl Export {
                 );
             }
         }
-        let mut unpublished = next;
-        for (table, own) in [&mut actions, &mut entities].into_iter().zip(&firsts[1..]) {
-            unpublished = unpublished.min(match table.go_on_at(next, own)? {
-                End::Known => table.start,
-                End::AtLastRowOrLater => {
-                    first_with_actions(&ticks, &firsts[0], table.start)?.unwrap_or(next)
-                }
-            });
-        }
+        let first_lacking = |end, start, rowless: &ActionCounts| match end {
+            End::Known => Ok(start),
+            End::AtLastRowOrLater => {
+                first_with_actions(&ticks, &firsts[0], start, rowless).map(|it| it.unwrap_or(next))
+            }
+        };
+        let ends = (actions.go_on_at(next, &firsts[1])?, entities.go_on_at(next, &firsts[2])?);
+        let of_seats = match ends.1 {
+            End::AtLastRowOrLater if entities.start < actions.start => {
+                seats_actions(&actions, &firsts[1], entities.start)?
+            }
+            _ => ActionCounts::new(),
+        };
+        let unpublished = first_lacking(ends.0, actions.start, &ActionCounts::new())?
+            .min(first_lacking(ends.1, entities.start, &of_seats)?);
         for (name, firsts) in ["actions", "entities"].into_iter().zip(&firsts[1..]) {
             gaps.extend((firsts.is_empty() && next > Tick(0)).then(|| (name, Tick(0)..=next - 1)));
         }
@@ -171,12 +180,12 @@ impl Export {
         })
     }
 
-    /// The ticks up to `last` had no action, so only timers and migrations can have changed an entity in them.
+    /// The ticks up to `last` had no player's action, so only timers and migrations can have changed an entity in them.
     fn pass_over(&mut self, last: Tick) {
         let first = self.entities.start;
         if first <= last {
             eprintln!(
-                "The table `entities` has no row for the ticks {first} to {last}, which had no action. \
+                "The table `entities` has no row for the ticks {first} to {last}, which had no player's action. \
                  If it was copied from a running export of 0.2.0, it may lack what timers did in them."
             );
         }
@@ -326,19 +335,47 @@ fn claim(folder: &Path, founding: &Founding, is_empty: bool) -> anyhow::Result<(
     Ok(())
 }
 
-/// The first tick from `from` on for which these files of `ticks` count an action.
-fn first_with_actions(ticks: &Table, firsts: &[Tick], from: Tick) -> anyhow::Result<Option<Tick>> {
-    let earlier = firsts.partition_point(|&first| first <= from).saturating_sub(1);
-    for &first in &firsts[earlier..] {
+/// The first tick from `from` on for which these files of `ticks` count more actions than `rowless` does.
+fn first_with_actions(
+    ticks: &Table,
+    firsts: &[Tick],
+    from: Tick,
+    rowless: &ActionCounts,
+) -> anyhow::Result<Option<Tick>> {
+    for &first in files_from(firsts, from) {
         for row in ticks.read(first)? {
             let row = row?;
             let tick = Tick(row.get_long(0)?.cast_unsigned());
-            if tick >= from && row.get_long(2)? > 0 {
+            if tick >= from && row.get_long(2)? > rowless.get(&tick).copied().unwrap_or(0) {
                 return Ok(Some(tick));
             }
         }
     }
     Ok(None)
+}
+
+/// The seats' actions from `from` on, up to the first of a player. They change nothing that `entities` shows.
+fn seats_actions(actions: &Table, firsts: &[Tick], from: Tick) -> anyhow::Result<ActionCounts> {
+    let mut counts = ActionCounts::new();
+    for &first in files_from(firsts, from) {
+        for row in actions.read(first)? {
+            let row = row?;
+            let tick = Tick(row.get_long(0)?.cast_unsigned());
+            if tick < from {
+                continue;
+            }
+            if row.get_long(2)? < i64::from(hollowmere_game::IDS_MAX) {
+                return Ok(counts);
+            }
+            *counts.entry(tick).or_default() += 1;
+        }
+    }
+    Ok(counts)
+}
+
+/// Those of a table's files that can hold this tick or a later one.
+fn files_from(firsts: &[Tick], from: Tick) -> &[Tick] {
+    &firsts[firsts.partition_point(|&first| first <= from).saturating_sub(1)..]
 }
 
 /// The tick after the last one in these files of `ticks`, and the ticks that lack before it.
