@@ -22,6 +22,6 @@ What the leader names of the cheats' lanes, and when the voter holds it all. The
 | 200,000 | the same | 7.4 to 8.0 MB, in 500 ms, or 780 with the largest batches |
 | 400,000 | the same | 13.5 to 16.2 MB in 780 to 1,060 ms |
 
-With **1.6 median lanes and at most 276 kB**, at most 5.8 MB are named, and the test's four cases take no more than six hops.
+With **1.6 median lanes and at most 276 kB**, at most 5.8 MB are named, and the test's four cases take no more than six hops. A batch with further holders [now counts for less](the-night-again.md#up-to-the-peak).
 
 A leader whose ticks are late names a quarter as much, so ceaecdf8's rule would have cost a term now and then, and not every term. The gain on 64 machines was measured without the upper bound, at a load at which that bound does not apply.

@@ -29,7 +29,7 @@ That run collapsed at the relays, and one machine did not repeat it. Two things 
 | From there until it is verified | 550 | 1,120 |
 | **The wait** | 1,246 | never |
 
-The times are ms after the boundary, for the middle tick and in brackets for a slow one. [The first table](where-the-time-goes.md) explains the columns and counts the limit.
+The times are ms after the boundary, for the middle tick and in brackets for the worst. [The first table](where-the-time-goes.md) explains the columns and counts the limit.
 
 | Step | Half | 90% | Last | Computing | Sending | Disk | Waiting | Cores | Link out |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -70,7 +70,7 @@ We made no table of the witnesses' time from it, since they had a fifth of the l
 
 On the rented machines, `perf` gave these µs for an action at the peak:
 
-| | Measured | [Floor](record-load.md) |
+| | Measured | Floor |
 | --- | ---: | ---: |
 | Execution | 6.0 | 2.2 |
 | Signatures | 5.9 | 3.8 |
@@ -86,4 +86,18 @@ Three cores allow 15.8. The machines' tunnel took another 2.4, which is not the 
 
 Each of those entries has what its changes gained alone, and what failed.
 
-@@BENCH@@
+## In turn with 0.2.0
+
+**The aim of 0.7 of its processor time is missed: it is 0.96 in `box-record`, and 0.89 in `box-city`.** Each ran three times, by turns, on a rented AMD EPYC of 32 cores without IFMA, where signatures cost far more. The baseline is 50e60266 with [the phantoms' leader mended](doors-at-the-record.md#the-phantoms-leader).
+
+| Run | `box-record`: µs an action | The wait's p50; p99 | `box-city`: µs an action | Within 2 s | `vcpu_wait_s` |
+| --- | ---: | --- | ---: | ---: | ---: |
+| 50e60266 | 30.84 | 1,145; 1,476 | 46.82 | 97.3% | 9.5 |
+| 4836e3c0 | 30.23 | 1,141; 1,462 | 43.92 | 98.2% | 44.7 |
+| 50e60266 | 30.50 | 1,140; 1,461 | 49.35 | 91.0% | 27.8 |
+| 4836e3c0 | 29.18 | 1,128; 1,431 | 43.87 | 98.2% | 18.8 |
+| 50e60266 | 30.66 | 1,126; 1,447 | 54.40 | 78.0% | 40.8 |
+| 4836e3c0 | 29.41 | 1,140; 1,471 | 45.49 | 92.9% | 32.4 |
+
+A `box-record` lasted 72 s, and the seeds were not kept. No tick was late, and every promise was kept. The baseline's last two runs of `box-city` lost more time to the host, so the first pair's 0.94 is the safer figure. No run of it met its limit on the wait.
+The new program replayed the first `box-record` of each build, with 11.4 million actions, to the certified hashes.

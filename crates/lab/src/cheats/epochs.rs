@@ -80,6 +80,7 @@ impl Cheaters {
         network: Network,
         stuffers_citizens: Range<u32>,
         has_successions: bool,
+        shows_upcoming: bool,
     ) -> Arc<dyn Source> {
         self.handle.get_or_init(|| handle.clone());
         let (first, watched) = (self.of(self.founding.committees.founders()), handle.clone());
@@ -114,7 +115,7 @@ impl Cheaters {
                 };
             }
         });
-        Port::start(&context, first, handle)
+        Port::start(&context, first, handle, shows_upcoming)
     }
 
     fn seated_in(&self, epoch: Epoch) -> Option<Arc<Cheater>> {
