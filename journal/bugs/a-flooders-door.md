@@ -15,4 +15,4 @@ It was chosen because the test's seed takes a good course with it, and it cures 
 
 **Cause,** inferred and not traced. The door lets an action through now and then, and so passes for [an honest one in an overload](../full-world.md#a-door-that-refuses-at-random). The client stays, and holds its refused actions until they expire. A proof that the world is full would end that guess.
 
-**Test.** `no_action_expires_at_a_flooders_door_with_any_seed` is expected to fail.
+**Test.** `no_action_expires_at_a_flooders_door_with_any_seed` is expected to fail. At 5bfcd34c its six seeds all passed, although nothing had been done about this bug. It now plays those and 12 more, and one of the new ones loses 3 actions.

@@ -14,4 +14,4 @@ So its witnesses named no upcoming tick. A relay got a tick only after its certi
 ## What remains
 
 With the fix in the simulator too, `a_flood_makes_no_tick_late` failed, twice of two runs: its seed took a course in which 10 actions expired at [a flooder's door](a-flooders-door.md). That bug is open, and other seeds show it anyway.
-We left the test and the simulator as they were, so in simulated stories with a cheat no gateway plans its round ahead. Remove `Rig::shows_upcoming` once that bug is fixed.
+We left the test as it was, and the simulator without the upcoming tick. So in simulated stories with a cheat no gateway plans its round ahead. Remove `Rig::shows_upcoming` once that bug is fixed.

@@ -409,7 +409,7 @@ fn assert_no_tick_is_late(workload: &Workload) {
 #[test]
 #[should_panic(expected = "actions expired")]
 fn no_action_expires_at_a_flooders_door_with_any_seed() {
-    for_each_seed("a-flooders-door", 6, |Judged { report, failures, .. }| {
+    for_each_seed("a-flooders-door", 18, |Judged { report, failures, .. }| {
         assert_only_time_is_lost(&failures);
         assert_eq!(report.phases[0].never_certified, 0, "actions expired\n{report}");
     });
