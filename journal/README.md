@@ -673,7 +673,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [added branches beat the limits on compiling](bugs/added-branches-beat-the-limits-on-compiling.md) | a valid module of 44 kB took 25 s and 4.7 GB to compile | fixed |
 | [bulk writes merged all locals](bugs/bulk-writes-merged-all-locals.md) | bulk writes of unknown length took 9 times the memory to compile | fixed |
 | [a whole old export was refused](bugs/whole-old-export-was-refused.md) | an export of 0.2.0 was refused if its last action was a seat's | fixed |
-| [the key's disk came back unnoticed](bugs/the-keys-disk-came-back-unnoticed.md) | no tick was noted beside the key again | fixed |
+| [the key's disk came back unnoticed](bugs/the-keys-disk-came-back-unnoticed.md) | no tick is noted beside the key until a restart | open |
 | [modules were untried on arm](bugs/modules-were-untried-on-arm.md) | nobody had run a module on ARM | fixed |
 | [new worlds on native rules](bugs/new-worlds-on-native-rules.md) | new worlds could be founded on rules that nothing guards | fixed |
 | [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |

@@ -19,10 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{
-    key_note::{KeyFolder, NoteFile},
-    seal::Seal,
-};
+use super::{key_note::NoteFile, seal::Seal};
 
 pub(super) const TMPFS_MAGIC: u64 = 0x0102_1994;
 const BYTES_MAX: u64 = 1 << 20;
@@ -78,8 +75,6 @@ pub struct SealedMark {
     found: Option<(Vec<u8>, Duration)>,
     was_sealed: bool,
     seal: Seal,
-    /// In a running witness, whose first signature may come long after its start.
-    key_folder: Option<KeyFolder>,
     first_use: Once,
 }
 
@@ -113,34 +108,17 @@ impl SealedMark {
         if let Some((file, present)) = file.as_ref().zip(present) {
             *file.seal.lock() = present.text;
         }
-        Ok(Self { file, found, was_sealed, seal, key_folder: None, first_use: Once::new() })
-    }
-
-    pub(super) fn open_in(
-        folder: &Path,
-        key_folder: &KeyFolder,
-        world: Hash,
-        key: PublicKey,
-    ) -> anyhow::Result<Self> {
-        let mark = Self::open(folder, &key_folder.file(), world, key)?;
-        Ok(Self { key_folder: Some(key_folder.clone()), ..mark })
+        Ok(Self { file, found, was_sealed, seal, first_use: Once::new() })
     }
 
     fn change_seal(&self) {
-        let name = self.seal.path.file_name().unwrap_or_default();
-        let present = self.key_folder.as_ref().map(|it| it.follow().with_file_name(name));
-        let seal = Seal { path: present.unwrap_or_else(|| self.seal.path.clone()) };
-        if seal.path != self.seal.path {
-            // The folder that was left may be put back, unless it is dead.
-            let _ = self.seal.remove();
-        }
-        let path = seal.path.display();
-        if let Err(error) = seal.remove() {
+        let path = self.seal.path.display();
+        if let Err(error) = self.seal.remove() {
             // Another mark would go on vouching for a log that lacks what is about to be signed.
             tracing::error!(%error, "cannot remove {path}; let this user write to the key's folder");
             crate::process::exit(1);
         }
-        match (seal.create(), &self.file) {
+        match (self.seal.create(), &self.file) {
             (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal.text,
             (Err(error), _) => {
                 tracing::warn!(%error, "cannot create {path}, so each start counts as a reboot")
@@ -382,22 +360,6 @@ mod tests {
             machine.sign(other);
             assert!(!machine.is_sealed("first"));
         }
-    }
-
-    #[test]
-    fn a_first_signature_changes_the_seal_in_the_folder_that_has_come_back() {
-        let machine = Machine::new();
-        let (point, left) = (machine.0[0].path(), machine.0[1].path().join("left"));
-        machine.sign("first");
-        let store = machine.with("second", |folder, file, founding, key| {
-            SealedMark::open_in(folder, &KeyFolder::hold(file, None).unwrap(), founding.id(), key)
-        });
-        fs::rename(point, &left).and(fs::create_dir(point)).unwrap();
-        fs::write(point.join("key"), "").unwrap();
-        Mark::open(Arc::new(store.unwrap())).handle_attested(Tick(1));
-        assert!(machine.is_sealed("second"));
-        fs::remove_dir_all(point).and(fs::rename(&left, point)).unwrap();
-        assert!(!machine.is_sealed("first"));
     }
 
     #[test]
