@@ -70,9 +70,10 @@ impl Folders {
         self.state.with_file_name("addresses.txt")
     }
 
-    /// In memory, and named after the log, since trials that run side by side may have the same keys.
+    /// In memory, and named after the log's whole path, since trials that run side by side may have the same keys.
     pub fn marks(&self) -> PathBuf {
-        let name = blake3::hash(self.log.as_os_str().as_encoded_bytes());
+        let log = std::path::absolute(&self.log).expect("the working folder exists");
+        let name = blake3::hash(log.as_os_str().as_encoded_bytes());
         Path::new(MEMORY).join(format!("{MARKS}{:.32}", name.to_hex()))
     }
 
