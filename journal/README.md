@@ -670,6 +670,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [a stalled witness keeps its players](bugs/a-stalled-witness-keeps-its-players.md) | a witness that stalls whole or saves slowly does not trail | open |
 | [relays do not recover from a storm](bugs/relays-do-not-recover-from-a-storm.md) | at 250,000 players, relays that fell behind sent everybody away again and again | open |
 | [two trials shared their marks](bugs/two-trials-shared-their-marks.md) | a trial that ended removed the marks of another | fixed |
+| [a pipe that was removed at once](bugs/a-pipe-that-was-removed-at-once.md) | a witness could fail to start with a key from a pipe | fixed |
 | [the lab hid the upcoming tick](bugs/the-lab-hid-the-upcoming-tick.md) | in a workload with a cheat, every relay had its ticks late | partly fixed |
 | [added branches beat the limits on compiling](bugs/added-branches-beat-the-limits-on-compiling.md) | a valid module of 44 kB took 25 s and 4.7 GB to compile | fixed |
 | [bulk writes merged all locals](bugs/bulk-writes-merged-all-locals.md) | bulk writes of unknown length took 9 times the memory to compile | fixed |

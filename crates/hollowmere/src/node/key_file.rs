@@ -86,7 +86,8 @@ fn create_with(path: &Path, prefix: &str, seed: &[u8; 32]) -> anyhow::Result<()>
 }
 
 fn read_seed(path: &Path, prefix: &str, kind: &str, advice: &str) -> anyhow::Result<[u8; 32]> {
-    let shown = path.display();
+    // Before the read, since whoever fills a pipe may remove it at once.
+    let (shown, about) = (path.display(), fs::metadata(path));
     let text = crate::files::read_text(path)
         .with_context(|| format!("cannot read the key file {shown}; {advice}"))?;
     ensure!(!text.is_empty() || !is_pipe(path), "nothing came through the pipe {shown}");
@@ -97,7 +98,7 @@ fn read_seed(path: &Path, prefix: &str, kind: &str, advice: &str) -> anyhow::Res
         "{shown} is not {kind}; {advice}"
     );
     ensure!(
-        is_private(&fs::metadata(path)?),
+        is_private(&about?),
         "other users can reach the key file {shown}; run `chmod 600 {shown}`, or mount it with mode 0440"
     );
     crate::files::secure(path);
