@@ -1,12 +1,17 @@
 # Small logs after a long halt
 
-**Open,** and only partly traced. Release 6df7ebea passed this trial, and 0.2.0 failed it twice. One later build failed it on a very busy machine, and a still later one passed it on an idle one. Found by a tester (model).
+**Fixed.** Release 6df7ebea passed this trial, and 0.2.0 failed it twice. Found by a tester (model).
 
-**How to show it.** Put the logs of three witnesses of four on a tmpfs of 16 MB each, and fill those just after the first ticks. Make room after 10.5 minutes. The world resumes, and near tick 1,070 the three fall back to `opening`.
+**How it showed.** The logs of three witnesses of four lie on a tmpfs of 16 MB each, which is filled just after the first ticks and freed after 10.5 minutes. The world resumes, and near tick 1,070 the three fall back to `opening`.
+A world that first started 9 minutes late also put 8.4 MB into history for a module of 0.3 MB.
 
-**The likely cause.** In the run that passed, a world without players had filled two thirds of each log within 9 s: 5.6 MB of lanes and 2.5 MB of history, for a module of 0.3 MB.
-`crates/witness/src/upload.rs` hands the founding module's upload to the next seat every 6 ticks. Overdue ticks come at about 150 a second, so each turn sends the same chunks again. That also explains a module that is stored many times after a late start.
+**Why it came and went.** The halt must begin before the founding module is uploaded. 119c0249 passed the trial when its disks filled only at tick 38.
+A first start 500 s after the founding time needs no such luck. With the same disks, three witnesses then ran out of room between ticks 839 and 867, and the fourth had 12.3 MB of lanes and 2.6 MB of history.
 
-**A fix,** not tried: send only while the newest tick is near the clock. A witness with a wrong clock would then waste its turns.
+**Cause.** The upload passes to the next seat every 6 ticks. Overdue ticks come at about 150 a second and hold no chunk, so each of their turns sent the same chunks again.
 
-**No test.** It takes twelve minutes and mounts.
+**Fix.** A witness sends only after a tick that it held within 6 ticks of its boundary. The time of saving would not do: rules that execute too slowly would then keep out the module that cures them.
+
+**Cost.** A witness whose clock is over 3.6 s ahead wastes its turns, and so does one that gets its ticks from history.
+
+**Test.** `the_overdue_ticks_of_a_halt_bring_no_copies_of_a_module_that_is_being_uploaded` in `crates/lab/tests/modules.rs`. History had 2,622 chunks for the 1,674 that count without the fix, which failed it, and 1,789 with it.

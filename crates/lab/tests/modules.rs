@@ -79,6 +79,32 @@ fn seats_take_turns_to_upload_past_those_that_are_down_or_lack_the_file() {
 }
 
 #[test]
+fn the_overdue_ticks_of_a_halt_bring_no_copies_of_a_module_that_is_being_uploaded() {
+    let workload = "name = 'halted-upload'\nseed = 1
+        world = { witnesses = 4, citizens = 600, entities = 1200, state_mb = 0, tick_work = 4000, rules = 'module' }
+        network = { round_trip_ms = 20 }
+        phase = [{ for_s = 330, online = 2, actions_per_s = 0.1 }]
+        fault = [{ at_s = 0, for_s = 300, do = 'pause', who = { ids = [0, 1] } }]
+        simulator = { is_newly_founded = true, sharing_nothing = 1 }";
+    let workload: Workload = workload.parse().unwrap();
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let ticks = played.history.iter().map(|it| (it.tick(), it.inputs.iter().zip(&it.outcomes)));
+    let chunks = ticks.flat_map(|(tick, inputs)| {
+        inputs.filter(|it| it.0.citizen == MODULES_ID).map(move |it| (tick, it.1.is_some()))
+    });
+    let chunks = Vec::from_iter(chunks);
+    let counted = Vec::from_iter(chunks.iter().filter(|it| it.1).map(|it| it.0));
+    println!("{} of {} chunks counted", counted.len(), chunks.len());
+    assert!(counted.last() > Some(&Tick(500)), "the halt is to interrupt the upload");
+    assert!(chunks.len() < counted.len() * 3 / 2, "{} of {}", counted.len(), chunks.len());
+    let mut is_uploading = true;
+    check::each_state(&played.plan.founding, &played.history, |world| {
+        is_uploading = Shelves::of(world).upload.is_some();
+    });
+    assert!(!is_uploading);
+}
+
+#[test]
 fn bots_take_handles_and_write_letters_while_spammers_abuse_both_and_a_witness_restarts() {
     let workload = "name = 'social'\nseed = 1
         world = { witnesses = 4, citizens = 600, entities = 1200, state_mb = 0, rules = 'module' }

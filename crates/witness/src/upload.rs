@@ -1,7 +1,7 @@
 //! Sends the module that the certified state asks for, if this witness has it.
 //!
 //! The seats take turns, so that the world pays for each chunk about once. A seat that is down, lacks the
-//! module or cheats wastes only its turn.
+//! module, cheats or has a wrong clock wastes only its turn.
 
 use crate::{Handle, SavedTick};
 use hollowmere_governance::{
@@ -43,6 +43,7 @@ impl Handle {
                 turn = None;
                 continue;
             };
+            let is_on_time = self.was_ordered_on_time(&newest);
             let number = seen.since(upload.opened) / TURN_TICKS;
             turn.take_if(|it| (it.upload.opened, it.number) != (upload.opened, number));
             if turn.is_none() {
@@ -54,6 +55,7 @@ impl Handle {
             let committee = self.founding.committees.at(seen.next());
             let sender = (upload.opened.0 + number) % committee.size() as u64;
             if let Some(turn) = &mut turn
+                && is_on_time
                 && committee.witness_with(&key.public()).map(u64::from) == Some(sender)
             {
                 turn.place = turn.place.max(upload.place());
@@ -61,6 +63,13 @@ impl Handle {
             }
         }
         std::future::pending().await
+    }
+
+    /// Overdue ticks pass by the hundred a second, and hold no chunk. So each of their turns would send
+    /// the same chunks again, into every log. Execution does not count, since a module may be the cure for that.
+    fn was_ordered_on_time(&self, tick: &SavedTick) -> bool {
+        let turn_ms = TURN_TICKS as i64 * i64::from(self.founding.tick_ms);
+        tick.stages.proposed.is_some_and(|late_ms| late_ms < turn_ms)
     }
 
     /// Fills up to half of the lane's share of a tick, and returns the number of chunks.
