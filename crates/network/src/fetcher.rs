@@ -39,6 +39,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(200);
 const DELAYS_KEPT: usize = 31;
 /// Half of what a peer works on at once, which leaves room for overdue requests.
 const ASKS_PER_PEER_MAX: usize = Peers::IN_FLIGHT_MAX / 2;
+/// A peer that owes so many answers is no better than an idle one that must unpack first.
+const ASKS_WORTH_UNPACKING: u32 = 8;
 /// Longer than for the table's own [`PeerTable::is_live`]: a follower hears a peer only when it polls
 /// all of them, and a download fills the link on which heartbeats come.
 const SILENCE_BEFORE_DEAD: Duration = Duration::from_secs(20);
@@ -233,9 +235,7 @@ impl<W> Fetcher<W> {
             // A peer that has been silent for so long may well stay so for as long again.
             let silence = self.table.silence(peer, now).saturating_sub(PeerTable::SILENCE_MAX);
             let cost = delay.max(age).max(silence.min(ASK_TIME_MAX)) * (count + 1);
-            // Even if it is full, another must be three times as quick to be worth the unpacking.
-            let favour = if holds == Holds::Unpacked { 3 * self.asks_per_peer_max } else { 1 };
-            let cost = cost / favour as u32;
+            let cost = if holds == Holds::Unpacked { cost / ASKS_WORTH_UNPACKING } else { cost };
             offers.push((is_doubtful, cost, holds, self.lots.random::<u32>(), peer, is_full));
         }
         // If only a third claim it, the lot would fall on a cheat every time.

@@ -26,6 +26,10 @@ const ASKS_PER_PEER_MAX: usize = 24;
 const LIKELY_TICKS: u64 = 20;
 /// A heavy tick that is older has left the peers' logs, and is held only in packs.
 const LOGGED_TICKS: u64 = 120;
+/// So has one after which so many pieces have come: 128 MB, which is ten ticks at 190,000 actions a second.
+const LOGGED_PIECES: u64 = 512;
+/// One of 64 witnesses grants so many requests in a second. More would queue there, while other peers are idle.
+const PIECES_PER_UNPACKING: usize = 8;
 /// Nobody may have the pieces that a guess names.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(5);
 /// So it is also given up once the requests that brought nothing outnumber its pieces by more than this.
@@ -65,8 +69,8 @@ struct Job {
     pieces: Vec<Option<Bytes>>,
     began_at: Instant,
     miss_count: usize,
-    /// If the tick is old: the peers that were asked for pieces of it, and have failed none.
-    unpackers: Option<BTreeSet<WitnessId>>,
+    /// If the tick is old: the peers that were asked for pieces of it and have failed none, and for how many.
+    unpackers: Option<BTreeMap<WitnessId, usize>>,
 }
 
 impl Job {
@@ -139,8 +143,9 @@ impl Gather {
         pieces.resize(order.hashes.len(), None);
         let missing = (0..pieces.len()).filter(|&number| pieces[number].is_none());
         self.queue.extend(missing.map(|number| (self.job_count, number)));
-        let is_old = common_tip(&self.peers, now).since(order.tick) > LOGGED_TICKS;
-        let unpackers = is_old.then(BTreeSet::new);
+        let logged_ticks = LOGGED_TICKS.min(LOGGED_PIECES / (pieces.len() as u64).max(1));
+        let is_old = common_tip(&self.peers, now).since(order.tick) > logged_ticks;
+        let unpackers = is_old.then(BTreeMap::new);
         let job = Job { order, pieces, began_at: now, miss_count: 0, unpackers };
         self.jobs.insert(self.job_count, job);
     }
@@ -179,11 +184,11 @@ impl Gather {
                 break peer;
             }
             // While one tick waits for the peer that has unpacked it, others can give the next.
-            self.jobs[&piece.0].unpackers.as_ref()?.first()?;
+            self.jobs[&piece.0].unpackers.as_ref()?.first_key_value()?;
             piece = *self.queue.range((piece.0 + 1, 0)..).next()?;
         };
         let job = self.jobs.get_mut(&piece.0).expect("a queued piece has a job");
-        job.unpackers.as_mut().map(|unpackers| unpackers.insert(peer));
+        job.unpackers.iter_mut().for_each(|unpackers| *unpackers.entry(peer).or_default() += 1);
         let ask = job.ask(peer, piece);
         self.queue.remove(&piece);
         Some((self.fetcher.handle_sent(peer, ask, now), ask))
@@ -193,8 +198,11 @@ impl Gather {
         let (job, table) = (&self.jobs[&number], self.peers.table());
         // A follower hears of its sources' newest ticks only when it asks them for something.
         let is_urgent = self.jobs.keys().next() == Some(&number);
+        let asked_of = |peer| job.unpackers.as_ref()?.get(&peer).copied();
         let holds = |peer| match job.order.tick.since(table.tip(peer)) {
-            _ if job.unpackers.as_ref().is_some_and(|it| it.contains(&peer)) => Holds::Unpacked,
+            _ if asked_of(peer).is_some_and(|count| count < PIECES_PER_UNPACKING) => {
+                Holds::Unpacked
+            }
             0 => Holds::Claims,
             _ if peer == job.order.author => Holds::Claims,
             behind if is_urgent || behind <= LIKELY_TICKS => Holds::Maybe,

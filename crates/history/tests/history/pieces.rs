@@ -7,6 +7,8 @@ use hollowmere_host::time::instant;
 use hollowmere_network::{Offence, Topic};
 use hollowmere_protocol::encode;
 use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// At 75,000 and at 200,000 actions a second.
@@ -27,6 +29,45 @@ fn the_heaviest_loads_come_faster_than_the_world_makes_them_whatever_a_third_doe
             assert!(speed > pace && cost < 1.0);
         }
     }
+}
+
+/// The pace at which a witness gets 30 ticks of the record's load that are `age` ticks old, and how many
+/// peers it asks for the pieces of each. Each of those must unpack the whole tick.
+fn old_race(heavy: &Chain, age: u64, kinds: Vec<Peer>) -> (f64, f64) {
+    const TICKS: u64 = 30;
+    deterministic::Runner::timed(Duration::from_secs(900)).start(|context| async move {
+        let founding = heavy.committee.founding.clone();
+        let config =
+            Config { pack_file_bytes: u64::MAX, ..Config::new(founding, Archive::memory()) };
+        let history = History::open(context.child("history"), config).await.unwrap();
+        heavy.append(&history, 1..=TICKS + age).await;
+        let (peers, asked) =
+            (network(&context, &history, kinds, 830).0, Arc::new(Mutex::default()));
+        let noted: Arc<Mutex<BTreeSet<_>>> = asked.clone();
+        let peers = Peers::new(0..63, move |peer, topic, request: Bytes| {
+            noted.lock().extend((request[13] == 3).then(|| (request.slice(..8), peer)));
+            peers.ask(peer, topic, request)
+        });
+        let start = instant(&context);
+        (0..63).for_each(|peer| peers.table().handle_report(peer, Tick(TICKS + age), start));
+        let mut fetch: Fetch<CertifiedInputs> = history.fetch(&peers, Tick(1));
+        for tick in 1..=TICKS {
+            assert_eq!(fetch.next().await.certified.tick(), Tick(tick));
+        }
+        let pace = 0.6 * TICKS as f64 / (instant(&context) - start).as_secs_f64();
+        let unpacked = asked.lock().len() as f64 / TICKS as f64;
+        println!("{age} ticks old: {pace:.2} times the world's pace, {unpacked:.1} peers a tick");
+        (pace, unpacked)
+    })
+}
+
+#[test]
+fn the_heaviest_ticks_gain_on_the_world_and_come_from_few_peers_each_once_they_have_left_the_logs()
+{
+    let chain = Chain::new(160, |tick| if tick <= 30 { RECORD_ACTIONS } else { 0 });
+    let races = [(30, Peer::Paced, 3.0), (130, Peer::Paced, 3.0), (130, Peer::Withholds, 1.5)];
+    let results = races.map(|(age, third, least)| (old_race(&chain, age, a_third(third)), least));
+    assert!(results.iter().all(|&((pace, peers), least)| pace > least && peers < 16.0));
 }
 
 #[test]
