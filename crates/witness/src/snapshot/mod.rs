@@ -90,7 +90,10 @@ impl Snapshots {
         if let Some(pins) = pins {
             let shared = self.0.clone();
             drop(self.0.tasks.blocking(move || {
-                let let_go = pins.too_heavy().map(|tick| shared.shelf.lock().unpin_through(tick));
+                let let_go = pins.too_heavy().map(|tick| {
+                    tracing::debug!(tick = tick.0, "a pinned snapshot keeps too much memory");
+                    shared.shelf.lock().unpin_through(tick)
+                });
                 drop((pins, let_go));
             }));
         }

@@ -303,6 +303,32 @@ fn an_outage_in_mid_download_holds_up_the_copy_for_no_more_than_its_backoff() {
     assert!(waits.iter().all(|wait| wait.as_millis() <= 4_000), "{waits:.1?}");
 }
 
+/// A witness passes each tick that is 128 behind the newest, so its first requests are soon for ticks that it needs no more.
+#[test]
+fn a_copy_whose_first_record_is_slow_to_come_draws_level_with_a_moving_world() {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let source = history_of(&context, &committee, "source", 1..=400).await;
+        let history = history_of(&context, &committee, "own", []).await;
+        let clock = Arc::new(context.child("clock"));
+        let peers = Peers::new(0..3, move |_, _, request| {
+            let (source, wait) = (source.clone(), clock.sleep(Duration::from_secs(5)));
+            wait.then(move |()| async move { Some(source.answer(request).await) })
+        });
+        let (passable, certified) = (watch::Sender::new(Tick(10)), watch::Sender::new(Tick(138)));
+        let tips = (passable.subscribe(), certified.subscribe());
+        let sources = (history.clone(), peers.clone());
+        context.child("copy").spawn(|context| copy(context, sources, tips, || None));
+        for newest in (138..250).map(Tick) {
+            (0..3).for_each(|it| peers.table().handle_report(it, newest, time::instant(&context)));
+            certified.send_replace(newest);
+            passable.send_replace(history.held_through(newest - 128));
+            context.sleep(Duration::from_millis(600)).await;
+        }
+        assert!(*passable.borrow() >= Tick(249), "it has got to {}", *passable.borrow());
+    });
+}
+
 /// The cheat answers first, with a genuine proof whose path is as long as a follower will take.
 #[test]
 fn a_source_that_pads_its_proofs_denies_no_lease_further_down_a_chain() {
