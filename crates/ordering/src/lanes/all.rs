@@ -165,12 +165,13 @@ impl Lanes {
     pub fn handle_valid(
         &mut self,
         Arrival { batch, at, .. }: Arrival,
+        is_timed: bool,
         wants: &mut Wants,
         effects: &mut Effects,
         now: Now,
     ) {
         let lane = &mut self.lanes[usize::from(batch.lane)];
-        if batch.closing {
+        if batch.closing && is_timed {
             lane.lags.record(batch.sealed_at, now.wall);
             let lag_ms = now.wall.0.wrapping_sub(batch.sealed_at.0) as i64;
             let check_ms = (now.instant - at).as_millis() as i64;

@@ -24,6 +24,8 @@ const GATHER: Duration = Duration::from_millis(100);
 const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
+/// A batch is in a final cut by then, and needs no check. Checks are a third of a witness's work.
+const GATHER_BEHIND: Duration = Duration::from_millis(1_200);
 /// So long before a boundary the middle batches have come. From then on a full pool waits for nothing,
 /// so it is checked in time to be claimed, and before the certificate and the round need the cores.
 const BEFORE_BOUNDARY: Duration = Duration::from_millis(200);
@@ -36,6 +38,8 @@ pub enum Urgency {
     Usual,
     /// A tick's execution needs every core.
     GiveWay,
+    /// The world moves without this witness, which needs every core to draw level.
+    Behind,
 }
 
 pub struct Arrival {
@@ -48,7 +52,7 @@ pub struct Arrival {
 
 impl Arrival {
     fn due(&self, gather: Duration) -> Instant {
-        self.at + if self.batch.closing { GATHER_CLOSING } else { gather }
+        self.at + if self.batch.closing && gather < GATHER_BEHIND { GATHER_CLOSING } else { gather }
     }
 }
 
@@ -90,14 +94,29 @@ impl<E: Runtime> Checker<E> {
         self.waiting.insert(at, (place, arrival));
     }
 
+    /// Gives back the waiting batches that need no check after all.
+    pub fn take(&mut self, is_vouched_for: impl Fn(&Batch) -> bool) -> Vec<Arrival> {
+        if !self.waiting.iter().any(|(_, it)| is_vouched_for(&it.batch)) {
+            return Vec::new();
+        }
+        let (taken, left): (VecDeque<_>, _) =
+            self.waiting.drain(..).partition(|(_, it)| is_vouched_for(&it.batch));
+        self.waiting = left;
+        taken.into_iter().map(|(_, arrival)| arrival).collect()
+    }
+
     /// Starts the checks that are due, and says when the next will be. `boundary` is the next tick's.
     pub fn poll(&mut self, urgency: Urgency, boundary: Instant, now: Instant) -> Option<Instant> {
         let hurry = urgency == Urgency::Hurry;
-        let gather = if urgency == Urgency::GiveWay { GATHER_BUSY } else { GATHER };
+        let gather = match urgency {
+            Urgency::Hurry | Urgency::Usual => GATHER,
+            Urgency::GiveWay => GATHER_BUSY,
+            Urgency::Behind => GATHER_BEHIND,
+        };
         while self.running.len() < self.threads {
             let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
             let mut due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
-            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE {
+            if waiting >= POOL_ACTIONS_MIN_AT_LEISURE && urgency != Urgency::Behind {
                 due = due.min(now + (boundary - now).saturating_sub(BEFORE_BOUNDARY));
             }
             if !hurry && now < due {
@@ -203,6 +222,23 @@ mod tests {
             assert_eq!(poll(Urgency::Usual, 200), (None, 1));
             assert_eq!(poll(Urgency::Hurry, 60), (None, 1));
             assert_eq!(poll(Urgency::GiveWay, 385), (None, 1));
+        });
+    }
+
+    #[test]
+    fn a_witness_that_is_behind_lets_every_batch_wait_for_its_cut() {
+        deterministic::Runner::default().start(|context| async move {
+            let (scene, ms) = (Scene::with_share(4, 4_096), Instant::from_ms);
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
+            for from in 0..4 {
+                let batch = scene.batch(from, Head::default(), 700);
+                checker.push(Arrival { batch, from, at: ms(550), suspect: false });
+            }
+            assert_eq!(checker.poll(Urgency::Behind, ms(1_200), ms(1_100)), Some(ms(1_750)));
+            assert_eq!(checker.take(|batch| batch.lane > 0).len(), 3);
+            checker.poll(Urgency::Behind, ms(1_800), ms(1_750));
+            assert_eq!(checker.next().await.len(), 1);
         });
     }
 
