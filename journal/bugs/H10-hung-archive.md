@@ -13,10 +13,13 @@ A folder's calls also run on thirteen threads of its own, so that none takes a t
 
 **One segment took all turns.** A later test showed that eight requests for one hung segment kept every sound one from being read. A segment now gets at most four of the eight turns.
 
-**Still open.** Two hung segments can hold all eight, and no old tick is then read from the archive. Peers have them. Any bound on threads is used up by enough hung files, and one turn for each segment would slow every read of a bucket.
-`two_segments_that_hang_keep_no_other_from_being_read` in `crates/history/tests/history/cold.rs` is expected to fail.
+**So did two segments,** and twelve peers that asked for one held the four turns of all peers for 10 s each. A segment now gets one turn until a read of it has returned. Once it has been silent for 10 s, further readers are refused at once.
+`two_segments_that_hang_keep_no_other_from_being_read` in `crates/history/tests/history/cold.rs` was expected to fail, and passes. It also times a peer beside twelve such readers, which failed before the fix with one hung segment too.
 
-**Cost.** One segment is read at most four times at once. If hung reads have piled up over restarts, sealing waits for them too.
+**Still open.** Eight hung segments hold all eight turns, and no old tick is then read from the archive. So can two that hang in the middle of many reads. Peers have the ticks. Any bound on threads is used up by enough hung files.
+`nor_do_eight` is expected to fail.
+
+**Cost.** One segment is read at most four times at once, and the first read after a pause goes alone, which costs a bucket one round trip. If hung reads have piled up over restarts, sealing waits for them too.
 
 **Attack.** The turns belong to one run, so each restart after a disk's error left more threads with an archive that still hung, until none synced the log. The folder's own threads mend that.
 

@@ -4,7 +4,7 @@ use crate::archive::ArchiveError;
 use crate::cache::Cache;
 use crate::pack::Tables;
 use crate::segment::{self, Draft, FRAME_HEAD_BYTES, Frame, Kind, Span, Stretch};
-use crate::{ARCHIVE_TIME_MAX, CodedReader, SEGMENT_READS_MAX, Shared, packed};
+use crate::{ARCHIVE_TIME_MAX, CodedReader, Shared, packed};
 use bytes::Bytes;
 use hollowmere_protocol::{Certified, Inputs, Receipts, Tick, TickRecord, encode};
 use parking_lot::Mutex;
@@ -22,9 +22,9 @@ pub(crate) struct Unpacked {
     /// Frames with good checksums, since peers ask for a tick piece by piece.
     frames: Mutex<Cache<Bytes>>,
     /// Requests for a tick's pieces come together, and only the first must unpack it.
-    turns: Turns<Tick, 1>,
+    turns: Turns<Tick>,
     /// Requests for a pack's ticks come together too, and only the first must read its tables.
-    tables_turns: Turns<Span, 1>,
+    tables_turns: Turns<Span>,
 }
 
 impl Default for Unpacked {
@@ -43,23 +43,21 @@ impl Unpacked {
     }
 }
 
-/// So many turns for each key, so that a read that hangs holds up only others with its key.
-pub(crate) struct Turns<K, const COUNT: usize>(Mutex<BTreeMap<K, Arc<Semaphore>>>);
+/// One turn for each key, so that a read that hangs holds up only others with its key.
+struct Turns<K>(Mutex<BTreeMap<K, Arc<Semaphore>>>);
 
-pub(crate) type SegmentReads = Turns<Span, SEGMENT_READS_MAX>;
-
-impl<K, const COUNT: usize> Default for Turns<K, COUNT> {
+impl<K> Default for Turns<K> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<K: Ord, const COUNT: usize> Turns<K, COUNT> {
+impl<K: Ord> Turns<K> {
     async fn take(&self, key: K) -> Option<OwnedSemaphorePermit> {
         let turns = {
             let mut all = self.0.lock();
             all.retain(|_, turns| Arc::strong_count(turns) > 1);
-            all.entry(key).or_insert_with(|| Semaphore::new(COUNT).into()).clone()
+            all.entry(key).or_insert_with(|| Semaphore::new(1).into()).clone()
         };
         turns.acquire_owned().await.ok()
     }
@@ -389,16 +387,18 @@ impl Shared {
         result.await.ok()
     }
 
-    /// The same for a read of a segment, which first takes one of that segment's turns.
+    /// The same for a read of a segment, which first takes one of that segment's turns. `None` too if it hangs.
     async fn in_turn_of<T: Send + 'static>(
         &self,
         span: Span,
         read: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let turn = self.segment_reads.take(span).await?;
+        let (turn, tasks) =
+            (self.segment_reads.take(span, self.tasks.now()).await?, self.tasks.clone());
         self.in_turn(async move {
-            let _turn = turn;
-            read.await
+            let read = read.await;
+            turn.handle_answer(tasks.now());
+            read
         })
         .await
     }

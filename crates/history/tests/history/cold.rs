@@ -4,6 +4,8 @@ use super::archive::segments;
 use super::*;
 use commonware_runtime::Spawner;
 use futures::stream::{BoxStream, StreamExt};
+use hollowmere_host::time::instant;
+use hollowmere_protocol::encode;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
@@ -189,6 +191,16 @@ fn assert_a_sound_segment_is_read_beside(hung_count: u64) {
             assert!(reads.iter().all(Option::is_none));
         }
         assert!(history.get(Tick(hung_count + 1)).await.is_some(), "hung reads hold every turn");
+
+        let newest = chain.at(hung_count + 1).certificate.clone();
+        history.reach_into_archive(&newest.verify(&chain.committee.founding).unwrap()).await;
+        let ask = |tick: u64| history.answer(encode(&(tick, 1u16, 0u16, false)).into());
+        let asked_at = instant(&context);
+        let (_, waited) = futures::join!(futures::future::join_all([1; 12].map(ask)), async {
+            ask(hung_count + 1).await;
+            instant(&context) - asked_at
+        });
+        assert!(waited < Duration::from_secs(1), "a peer waited {waited:?} behind hung readers");
     });
 }
 
@@ -197,9 +209,19 @@ fn a_segment_that_hangs_keeps_no_other_from_being_read() {
     assert_a_sound_segment_is_read_beside(1);
 }
 
+#[test]
+fn two_segments_that_hang_keep_no_other_from_being_read() {
+    assert_a_sound_segment_is_read_beside(2);
+}
+
+#[test]
+fn nor_do_seven() {
+    assert_a_sound_segment_is_read_beside(7);
+}
+
 /// Known issue: see `journal/bugs/H10-hung-archive.md`.
 #[test]
 #[should_panic(expected = "hung reads hold every turn")]
-fn two_segments_that_hang_keep_no_other_from_being_read() {
-    assert_a_sound_segment_is_read_beside(2);
+fn nor_do_eight() {
+    assert_a_sound_segment_is_read_beside(8);
 }
