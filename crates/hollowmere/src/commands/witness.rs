@@ -43,7 +43,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     if !afresh::is_afresh() {
         return run();
     }
-    afresh::unless_a_disk_fails(run).unwrap_or_else(|| wait_for(disks, until_stdin_closes))
+    afresh::unless_a_disk_fails(disks.as_ref(), run)
+        .unwrap_or_else(|| wait_for(disks, until_stdin_closes))
 }
 
 fn wait_for(disks: Option<afresh::Disks>, until_stdin_closes: bool) -> anyhow::Result<()> {

@@ -80,3 +80,17 @@ async fn a_witness_outlasts_a_disk_that_fails_again_while_it_starts_afresh() {
     ada.run("prlimit --pid $(cat pid) --fsize=unlimited:").await;
     signs_on(ada).await;
 }
+
+/// On an XFS that has shut down, no folder can be looked up, and making one fails with "File exists".
+#[tokio::test]
+async fn so_it_does_if_that_disk_fails_with_an_error_that_names_no_disk() {
+    let (_home, mut operators) = founded().await;
+    let broken = "mv data/state moved; touch data/state
+        HOLLOWMERE_STARTED_AFRESH=1 exec hollowmere witness";
+    operators[0].start(broken);
+    operators[1..].iter_mut().for_each(|operator| operator.start(step("run")));
+    let ada = &operators[0];
+    logs(ada, "is made again once the disks take writes").await;
+    ada.run("rm data/state; mv moved data/state").await;
+    signs_on(ada).await;
+}
