@@ -46,7 +46,7 @@ pub struct Args {
 impl Args {
     /// Call once, before anything logs.
     pub fn init(&self) -> anyhow::Result<()> {
-        let queue = (|| Queue).with_filter(|line| !is_noise_of_a_stop(line.target()));
+        let queue = (|| Queue).with_filter(|line| !is_noise(line));
         let logs = tracing_subscriber::fmt().with_env_filter(self.filter()?).with_writer(queue);
         let (queue, entries) = mpsc::sync_channel(QUEUED_LINES_MAX);
         let writer = thread::Builder::new().name("logging".into());
@@ -72,6 +72,11 @@ impl Args {
         }
         EnvFilter::try_new(filter).context("in --log-filter")
     }
+}
+
+/// Whether a library's line would only mislead.
+pub fn is_noise(line: &tracing::Metadata) -> bool {
+    is_noise_of_a_stop(line.target()) || hollowmere_witness::blames_the_ghost(line)
 }
 
 /// A stop ends tasks in any order, and this library logs an error if its task outlives the one that feeds it.

@@ -12,6 +12,10 @@ const CHECKPOINT_S_MAX: u64 = 60;
 const LOG_WRITE_S_MAX: u64 = 10;
 /// No signature waits for the note, so it has as long as a checkpoint.
 const KEY_NOTE_LAG_S_MAX: u64 = CHECKPOINT_S_MAX;
+/// Each of a download's rounds begins with more left than the last one ended with.
+const DOWNLOAD_NO_GAIN_S_MAX: u64 = 60;
+/// A node that executes for less of the time lacks something other than cores.
+const EXECUTING_PERCENT_MIN: u64 = 70;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -68,9 +72,20 @@ pub struct Status {
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
     pub download: Option<crate::snapshot::Progress>,
+    #[serde(default)]
+    pub no_gain: Option<NoGain>,
     /// How far its wall clock is at least ahead of most peers', or behind if negative. `None` for a
     /// follower, and while too few peers answer.
     pub clock_ahead_ms: Option<i64>,
+}
+
+/// A node replays ticks no faster than the world makes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoGain {
+    /// In ticks.
+    pub behind: u64,
+    /// For the rest of the time it had no tick to execute.
+    pub executing_percent: u64,
 }
 
 /// The last term that a quorum gave up, and whose leader this witness saw fail.
@@ -127,6 +142,39 @@ impl Status {
             Some(error) if !was_hung => tracing::error!("{error}"),
             None if was_hung => tracing::info!("the slow checkpoint has ended"),
             _ => {}
+        }
+    }
+
+    /// A sentence for the operator, if this node is behind and will stay so.
+    pub fn catch_up_error(&self) -> Option<String> {
+        let download_s = self.download.map_or(0, |it| it.no_gain_s);
+        if download_s > DOWNLOAD_NO_GAIN_S_MAX {
+            return Some(format!(
+                "the download has come no nearer to its end in {download_s} s: the link, the \
+                 state's disk or the processor is too slow for this world, or no peer serves it"
+            ));
+        }
+        let NoGain { behind, executing_percent } = self.no_gain?;
+        let cause = match executing_percent {
+            EXECUTING_PERCENT_MIN.. => {
+                "the processor or the state's disk is too slow for this load"
+            }
+            _ => {
+                "it waits for ticks, so the link or the log's disk is too slow, or no peer serves them"
+            }
+        };
+        Some(format!(
+            "this node is {behind} ticks behind, and has not gained on the world in {} s, of which \
+             it executed for {executing_percent}%: {cause}",
+            crate::replica::GAIN_SPAN.as_secs()
+        ))
+    }
+
+    pub(crate) fn set_no_gain(&mut self, no_gain: Option<NoGain>) {
+        if std::mem::replace(&mut self.no_gain, no_gain).is_none()
+            && let Some(error) = self.catch_up_error()
+        {
+            tracing::warn!("{error}");
         }
     }
 

@@ -113,6 +113,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
+    if let Some(error) = status.catch_up_error() {
+        writeln!(out, "behind   {error}")?;
+    }
     render_places(report.attendance, report.spectators, &mut out)?;
     if let Some(missing @ 1..) = report.missing_ticks {
         writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
