@@ -15,4 +15,5 @@ pub mod sim;
 pub mod soak;
 pub mod tap;
 pub mod trial;
+pub mod warnings;
 pub mod workload;

@@ -9,7 +9,7 @@ use hollowmere_lab::{
     trial::{self, many},
     workload::Workload,
 };
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::writer::MakeWriterExt};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -94,7 +94,7 @@ fn main() {
         .unwrap_or_else(|_| EnvFilter::new("warn,hollowmere=info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(std::io::stderr.with_filter(|line| !hollowmere::logging::is_noise(line)))
         .with_ansi(std::io::stderr().is_terminal())
         .init();
     hollowmere::finish(match run(Command::parse()) {

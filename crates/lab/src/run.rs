@@ -120,6 +120,8 @@ pub struct Inside {
     /// A world outlives a witness that panics, so no other record need show it.
     /// A process that ended by itself is listed here too.
     pub panics: Vec<String>,
+    #[serde(default)]
+    pub warnings: crate::warnings::Warnings,
     /// Whether the world stood still after the last act, a loss of power everywhere at once.
     pub stalled_after_blackout: bool,
     /// Those that the simulator's own checks granted.
@@ -133,6 +135,7 @@ impl Inside {
         let logs = |name| [witness_files(run, name), files_of_each(&run.join(RELAYS), name)];
         for path in ["log", "log.end"].into_iter().flat_map(logs).flatten() {
             let log = fs::read(path)?;
+            inside.warnings.read(&log);
             // The place of a panic ends its line, and its message is on the next.
             for panic in String::from_utf8_lossy(&log).split(" panicked at ").skip(1) {
                 inside.panics.push(Vec::from_iter(panic.lines().take(2)).join(" "));

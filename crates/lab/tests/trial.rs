@@ -176,6 +176,19 @@ fn a_fault_from_outside_is_held_against_those_that_it_really_hit() {
     assert!(report.recoveries.iter().map(|row| row.witness).eq([0, 1]));
 }
 
+#[test]
+fn warnings_and_panics_are_gathered_from_every_machine() {
+    let fault = "at_s = 3, do = 'disk_full', who = { ids = [1] }, for_s = 2";
+    on_many_machines_and_then(fault, false, |home, _, _| {
+        let report: Report = read_json(&home.join("out/report.json")).unwrap();
+        assert!(report.warnings.has("starting again from the disk"), "{report}");
+        let log = home.join("out/witnesses/1/log");
+        let panic = "thread 'main' panicked at here.rs:1:1:\nit is planted\n";
+        fs::write(&log, fs::read_to_string(&log).unwrap() + panic).unwrap();
+        assert_eq!(hollowmere_lab::check::run(&home.join("out")).unwrap().panics.len(), 1);
+    });
+}
+
 /// Witness 1 is dead, so its host gets its share of the ticks from the others.
 #[test]
 fn a_bots_machine_catches_falsified_records_with_only_its_own_receipts() {

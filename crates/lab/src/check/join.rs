@@ -91,6 +91,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         findings,
         excuses,
         panics,
+        warnings: evidence.inside.warnings.clone(),
         stalled_after_blackout: evidence.inside.stalled_after_blackout,
         growths: growths(&plan.workload, plan.start_ms, evidence.faults, evidence.usage),
         ticks: verdict.hashes.len() as u64 - 1,

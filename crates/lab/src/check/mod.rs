@@ -108,6 +108,9 @@ pub fn run(dir: &Path) -> Result<Report> {
         replay::replay_archive(&plan.founding, &archive, dir, Tick(last), &mut verdict)?;
     }
 
+    let held_ms = crate::trial::phantoms::saved_ms(dir, &plan)?;
+    verdict.merge(Verdict { held_ms, ..Verdict::default() });
+
     let usage = dir.join(run::USAGE);
     let mut report = judge(Evidence {
         plan: &plan,

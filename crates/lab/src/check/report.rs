@@ -25,6 +25,8 @@ pub struct Report {
     pub findings: Findings,
     pub excuses: Excuses,
     pub panics: Vec<String>,
+    #[serde(default)]
+    pub warnings: crate::warnings::Warnings,
     pub stalled_after_blackout: bool,
     /// Logs and memories that did not level off.
     #[serde(default)]
@@ -464,6 +466,9 @@ impl fmt::Display for Report {
         }
         if self.vouches > 0 {
             writeln!(f, "Operators vouched {} times for a log after a reboot.", self.vouches)?;
+        }
+        for (message, count) in &self.warnings.0 {
+            writeln!(f, "Logged {count} times: {message}")?;
         }
         for row in self.recoveries.iter().filter(|row| row.overdue) {
             let RecoveryReport { witness, fault, due_s, .. } = row;

@@ -141,9 +141,12 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
         let machines = (0..workload.world.witnesses as WitnessId).map(machine).collect();
         Director::new(context, stage, machines).run().await
     };
+    let _log = log::in_simulated_time();
+    log::take_warnings();
     let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
     let mut played = played.with_context(|| format!("Panic: {}", panics.join("; ")))?;
     played.inside.panics = panics;
+    played.inside.warnings = log::take_warnings();
     Ok(played)
 }
 
@@ -278,7 +281,7 @@ impl Director {
         Played {
             bots,
             observers,
-            inside: Inside { panics: Vec::new(), stalled_after_blackout: !has_survived, excuses },
+            inside: Inside { stalled_after_blackout: !has_survived, excuses, ..Inside::default() },
             knocks: knocks.made,
             relay_starts,
             usage,

@@ -159,6 +159,7 @@ pub fn run(args: &Args) -> Result<bool> {
     // With phantoms, the state must be loaded by then: see `Switch::opens_at_ms`.
     let loading_ms = if workload.world.phantoms { 8_000 } else { 1_000 };
     let founding = world::founding(&workload, roots, unix_ms() + loading_ms)?;
+    phantoms::check_faults(&workload, &founding)?;
     fs::write(args.out.join(run::FOUNDING), founding.to_json())?;
     usage::record_load(&args.out, "all")?;
     let mut site = Site::start(&workload, &founding, &layout)?;
@@ -196,9 +197,11 @@ pub fn run(args: &Args) -> Result<bool> {
     })?;
 
     let founding = Arc::new(founding);
-    drop((site, follower, phantoms, packets));
-    gather_history(&founding, &layout)?;
-    drop(scratch);
+    drop((site, follower));
+    let model = phantoms.as_mut().map(|phantoms| phantoms.stop(&founding));
+    drop(packets);
+    gather_history(&founding, &layout, model.filter(|_| !workload.faults.is_empty()))?;
+    drop((scratch, phantoms));
     tracing::info!("checking");
     conclude(&args.out)
 }
@@ -319,10 +322,10 @@ fn have_ended(bots: &mut [Owned]) -> Result<bool> {
     Ok(all)
 }
 
-fn open_disks(founding: &Arc<Founding>, layout: &Layout) -> Result<Source> {
+fn open_disks(founding: &Arc<Founding>, layout: &Layout, model: Option<Folders>) -> Result<Source> {
     let first_newcomer = layout.gateways.len();
     let newcomers = first_newcomer..first_newcomer + layout.newcomers_ports.len();
-    let mut disks = Vec::from_iter(layout.witnesses.values().cloned());
+    let mut disks = Vec::from_iter(layout.witnesses.values().cloned().chain(model));
     for founder in layout.witnesses.values() {
         disks.extend(newcomers.clone().map(|machine| founder.of_newcomer(machine)));
     }
@@ -335,9 +338,11 @@ fn open_disks(founding: &Arc<Founding>, layout: &Layout) -> Result<Source> {
 
 /// From the disks of the dead witnesses, so what clients saw must really have been written. A tick
 /// that no disk has ends the archive, and the checker names it.
-fn gather_history(founding: &Arc<Founding>, layout: &Layout) -> Result<()> {
+fn gather_history(founding: &Arc<Founding>, layout: &Layout, model: Option<Folders>) -> Result<()> {
     let archive = Archive::folder(&layout.run.join(run::ARCHIVE))?;
-    if let Err(error) = open_disks(founding, layout).and_then(|mut all| all.copy_to(&archive)) {
+    if let Err(error) =
+        open_disks(founding, layout, model).and_then(|mut all| all.copy_to(&archive))
+    {
         tracing::error!("the history is not whole: {error:#}");
     }
     Ok(())

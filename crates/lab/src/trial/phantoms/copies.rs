@@ -70,7 +70,8 @@ impl Outbox for Chorus {
         if !is_copied(channel, &message) {
             // An answer to a request that this phantom has passed on.
             if let To::One(peer) = to
-                && (cast.is_deaf(peer) || peer != REAL && channel == Channel::Asks)
+                && cast.is_deaf(peer)
+                && channel != Channel::Asks
                 && !is_request(channel, &message)
             {
                 switch.send(peer, To::One(REAL), channel, message);

@@ -11,6 +11,7 @@
 //! phantom's own key. Each has its own QUIC link to the real witness, which takes it for a real peer.
 
 mod copies;
+mod desks;
 mod lanes;
 mod process;
 mod report;
@@ -23,7 +24,7 @@ use anyhow::{Context, Result, ensure};
 use hollowmere::node::folder::files_in;
 use hollowmere_protocol::{Founding, WitnessId};
 pub use process::{Args, run};
-pub use report::{PhantomsReport, read_report};
+pub use report::{PhantomsReport, read_report, saved_ms};
 
 use super::{
     folders::{self, Folders},
@@ -69,6 +70,15 @@ impl Cast {
     }
 }
 
+/// No other phantom could lead in the real witness's place.
+pub(super) fn check_faults(workload: &Workload, founding: &Founding) -> Result<()> {
+    ensure!(
+        !workload.world.phantoms || workload.faults.is_empty() || Cast::of(founding).leader != REAL,
+        "with this `seed` the real witness leads the phantoms, so it can have no fault"
+    );
+    Ok(())
+}
+
 /// A named thread, so that a profile of the phantoms can be read.
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
     std::thread::Builder::new().name(name.into()).spawn(work).expect("the system has a thread");
@@ -103,6 +113,13 @@ impl Phantoms {
         command.stderr(File::create(records.join(LOG))?);
         self.process = Some(Owned(command.spawn().context("cannot start the phantoms")?));
         Ok(())
+    }
+
+    /// Ends the process, and gives the model's folders. A wiped witness lacks ticks that those have.
+    pub fn stop(&mut self, founding: &Founding) -> Folders {
+        self.process = None;
+        let folder = self.scratch.path.join(Cast::of(founding).model.to_string());
+        Folders::under(&folder, &folder)
     }
 
     pub fn check_alive(&mut self) -> Result<()> {

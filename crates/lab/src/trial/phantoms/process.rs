@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::{
     Cast, REAL, STATE,
     copies::Chorus,
+    desks::Desks,
     lanes,
     report::{self, Line, Tally},
     seats::{self, Seat},
@@ -89,7 +90,12 @@ impl Process {
         };
         let chorus = Chorus::new(founding, switch.clone(), |seat| self.key(seat), deaf);
         let model = seat(cast.model, Arc::new(chorus));
-        let model = model.start_witness(self.args.scratch.join(STATE))?;
+        let is_asked = !self.workload.faults.is_empty();
+        let model = model.start_witness(self.args.scratch.join(STATE), is_asked)?;
+        let desks = Desks::new(&context, founding, model.clone())?;
+        for seat in cast.phantoms().filter(|&seat| seat != cast.model) {
+            desks.open(&context, seat, inboxes[&seat].clone(), switch.ends[&seat].link.clone());
+        }
         let [of_leader, of_deaf] =
             [(); 2].map(|()| watch::Sender::new(seats::progress(founding, Tick(0))));
         let start = |id| {
@@ -104,12 +110,14 @@ impl Process {
         let (mut recent, mut saved) = (model.watch(), Tick(0));
         loop {
             recent.changed().await?;
-            for new in model.recent().ticks.iter().filter(|it| it.certified.tick() > Tick(0)) {
+            let shown = model.recent();
+            for new in shown.ticks.iter().filter(|it| it.certified.tick() > Tick(0)) {
                 let tick = new.certified.tick();
                 if tick <= saved {
                     continue;
                 }
                 saved = tick;
+                desks.offer(new, &shown);
                 let line = Line {
                     tick,
                     receipts: new.executed.as_ref().map_or(0, |it| it.receipts.iter().len()) as u64,
@@ -185,7 +193,9 @@ impl Process {
     }
 
     fn fill_lanes(&self, start_ms: u64, doors: Vec<Door>, model: &hollowmere_witness::Handle) {
-        let plan = Arc::new(Plan::new(self.workload.clone(), self.founding.clone(), start_ms));
+        let phases = self.workload.phantoms_phases.clone();
+        let workload = Workload { phases, ..self.workload.clone() };
+        let plan = Arc::new(Plan::new(workload, self.founding.clone(), start_ms));
         let troupes = doors.len() as u32;
         for (troupe, door) in (0..).zip(doors) {
             let (plan, model, tally) = (plan.clone(), model.clone(), self.tally.clone());

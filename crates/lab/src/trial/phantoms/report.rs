@@ -1,7 +1,7 @@
 //! What a trial with phantoms adds to each phase's report: the load that the real witness bore, where
 //! its ticks' time went, and whether the phantoms kept up.
 
-use std::{fmt, fs, path::Path};
+use std::{collections::BTreeMap, fmt, fs, path::Path};
 
 use anyhow::{Context, Result};
 use hollowmere_protocol::{Tick, WitnessId};
@@ -96,6 +96,18 @@ fn spread(values: impl Iterator<Item = Option<i64>>) -> Spread {
 
 fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { (100.0 * part / whole).round() / 100.0 } else { 0.0 }
+}
+
+/// When the model had each certificate, if the real witness has faults. Observers see the world only through that.
+pub fn saved_ms(dir: &Path, plan: &Plan) -> Result<BTreeMap<Tick, u64>> {
+    if !plan.workload.world.phantoms || plan.workload.faults.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let lines: Vec<Line> = read_lines(&dir.join(run::PHANTOMS).join(TICKS))?;
+    let saved_ms = |Line { tick, stages, .. }| {
+        Some((tick, plan.founding.boundary_ms(tick).saturating_add_signed(stages.saved?)))
+    };
+    Ok(lines.into_iter().filter_map(saved_ms).collect())
 }
 
 /// One for each phase, or none if the workload has no phantoms.

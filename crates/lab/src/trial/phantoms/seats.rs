@@ -52,8 +52,9 @@ impl Seat {
         });
     }
 
-    /// The model, on this first state.
-    pub fn start_witness(self, state: PathBuf) -> Result<Handle> {
+    /// The model, on this first state. If it `is_asked` for much history it packs none, since one
+    /// witness's cache of unpacked ticks cannot stand for those of all.
+    pub fn start_witness(self, state: PathBuf, is_asked: bool) -> Result<Handle> {
         let (sender, started) = std::sync::mpsc::channel();
         self.spawn(async move |seat, context| {
             let Self { founding, key, outbox, inbox, folder, threads } = seat;
@@ -69,6 +70,9 @@ impl Seat {
                 Threads::new(threads),
             );
             config.standing_word = StandingWord::NeverRestored;
+            if is_asked {
+                config.history.pack_file_bytes = u64::MAX;
+            }
             sender.send(hollowmere_witness::start(context.child("witness"), config))?;
             std::future::pending().await
         });

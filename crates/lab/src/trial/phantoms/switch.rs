@@ -80,7 +80,7 @@ pub fn is_request(channel: Channel, message: &[u8]) -> bool {
 
 /// The ear of the leader, or of a deaf phantom, which hears only requests.
 ///
-/// The real witness may ask for what this phantom does not hold. The model then gets the request as
+/// The real witness may ask for cuts and batches that this phantom does not hold. The model then gets the request as
 /// the phantom's own, so that each phantom has its own budget, and the answer goes back the same way.
 pub struct Ear {
     pub seat: WitnessId,
@@ -94,15 +94,17 @@ impl Deliver for Ear {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let is_request = is_request(channel, &message);
         let is_beyond_it = match channel {
-            Channel::Asks => true,
             Channel::Repair => self.is_deaf,
             Channel::Cuts => self.is_deaf && is_request,
             _ => false,
         };
-        if from == REAL && is_beyond_it {
+        if from == REAL && channel == Channel::Asks {
+            self.tally.lock().requests += 1;
+            self.inbox.deliver(from, channel, message);
+        } else if from == REAL && is_beyond_it {
             self.tally.lock().requests += 1;
             self.model.deliver(self.seat, channel, message);
-        } else if is_request || !self.is_deaf {
+        } else if is_request || !self.is_deaf && channel != Channel::Asks {
             self.inbox.deliver(from, channel, message);
         }
     }
