@@ -7,7 +7,7 @@
 **First cause: old ticks came at the world's own pace.** The pieces of a tick that was over 120 ticks old, which is 72 s, all stayed with one peer. One of 64 witnesses grants 8 requests a second, and such a tick has over 50 pieces.
 Answers that take 3 s also shrink the window for all peers. Younger ticks had the opposite fault. At that load they leave the logs after about ten ticks, and each of 43 peers then unpacked the whole tick for one piece of it.
 
-**Fix.** A tick is old after 128 MiB too. A peer that has unpacked it is preferred for eight pieces, which is a second's worth, and only eightfold, where it was 72-fold.
+**Fix.** A tick is old after 128 MiB too. A peer that has unpacked it is preferred for a second's worth of pieces, which is eight among 63 peers, and only eightfold, where it was 72-fold.
 
 | 30 ticks of 120,000 actions from 63 peers, 830 Mbit/s, simulated | Times the world's pace: before | after | Peers that unpack a tick: before | after |
 | --- | ---: | ---: | ---: | ---: |
@@ -15,13 +15,14 @@ Answers that take 3 s also shrink the window for all peers. Younger ticks had th
 | at least 130 | 1.03 | 3.66 | 2.3 | 8.0 |
 | the same, and a third withhold pieces | 0.75 | 2.83 | 3.2 | 8.8 |
 
-**Cost.** The first row is slower, in a model that charges nothing for unpacking. A very old heavy tick is unpacked up to 8 times in place of 2, also for a reader of history.
+**Cost.** The first row is slower, in a model that charges nothing for unpacking. A very old heavy tick is unpacked up to 8 times in place of 2, also for a reader of history who has 63 sources.
 
 | Also tried: preferred | Pace | Peers | Pace beside withholders |
 | --- | ---: | ---: | ---: |
 | eightfold, for any number of pieces | 2.56, which failed `the_heaviest_loads_come_faster_…` | 6.8 | 2.09 |
 | fourfold, for any number | 3.78 | 13.2 | 1.83 |
 | eightfold, for six pieces | 3.95 | 10.0 | 2.35 |
+| eightfold, for eight among any number of peers | 3.66, but six peers unpacked more than `a_reader_of_old_ticks_…` allows | 8.0 | 2.83 |
 | 72-fold, for eight | 3.70 | 8.0 | 1.97 |
 
 **Second cause: a download's copy of history began anew for ever,** if its first record took over 4 s, as such a tick's did. [That entry](downloads-stalled-on-full-cores.md) has the fix.

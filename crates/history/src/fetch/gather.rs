@@ -28,8 +28,9 @@ const LIKELY_TICKS: u64 = 20;
 const LOGGED_TICKS: u64 = 120;
 /// So has one after which so many pieces have come: 128 MB, which is ten ticks at 190,000 actions a second.
 const LOGGED_PIECES: u64 = 512;
-/// One of 64 witnesses grants so many requests in a second. More would queue there, while other peers are idle.
-const PIECES_PER_UNPACKING: usize = 8;
+/// All witnesses together grant about so many requests in a second. Whoever has unpacked a tick is asked
+/// for its part of those, since more would queue there while other peers are idle.
+const ASKS_PER_S: usize = 512;
 /// Nobody may have the pieces that a guess names.
 const GUESS_TIME_MAX: Duration = Duration::from_secs(5);
 /// So it is also given up once the requests that brought nothing outnumber its pieces by more than this.
@@ -198,11 +199,10 @@ impl Gather {
         let (job, table) = (&self.jobs[&number], self.peers.table());
         // A follower hears of its sources' newest ticks only when it asks them for something.
         let is_urgent = self.jobs.keys().next() == Some(&number);
+        let share = ASKS_PER_S / self.peers.ids().len().max(1);
         let asked_of = |peer| job.unpackers.as_ref()?.get(&peer).copied();
         let holds = |peer| match job.order.tick.since(table.tip(peer)) {
-            _ if asked_of(peer).is_some_and(|count| count < PIECES_PER_UNPACKING) => {
-                Holds::Unpacked
-            }
+            _ if asked_of(peer).is_some_and(|count| count < share) => Holds::Unpacked,
             0 => Holds::Claims,
             _ if peer == job.order.author => Holds::Claims,
             behind if is_urgent || behind <= LIKELY_TICKS => Holds::Maybe,
