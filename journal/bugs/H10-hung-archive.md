@@ -14,7 +14,7 @@ A folder's calls also run on thirteen threads of its own, so that none takes a t
 **One segment took all turns.** A later test showed that eight requests for one hung segment kept every sound one from being read. A segment now gets at most four of the eight turns.
 
 **So did two segments,** and twelve peers that asked for one held the four turns of all peers for 10 s each. A segment now gets one turn until a read of it has returned. Once it has been silent for 10 s, further readers are refused at once.
-`two_segments_that_hang_keep_no_other_from_being_read` in `crates/history/tests/history/cold.rs` was expected to fail, and passes. It also times a peer beside twelve such readers, which failed before the fix with one hung segment too.
+`two_segments_that_hang_keep_no_other_from_being_read` in `crates/history/tests/history/cold.rs` was expected to fail, and passes. It also times a peer beside twelve such readers, who waited 30 s without the refusal.
 
 **Still open.** Eight hung segments hold all eight turns, and no old tick is then read from the archive. So can two that hang in the middle of many reads. Peers have the ticks. Any bound on threads is used up by enough hung files.
 `nor_do_eight` is expected to fail.

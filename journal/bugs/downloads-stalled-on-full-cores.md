@@ -16,4 +16,4 @@
 
 **Cost.** After a round whose requests were lost, the next waits 10 s in place of 5, and at most 30.
 
-**Tests.** `a_download_ends_although_every_answer_takes_longer_than_a_round_waits_at_first` in `crates/witness/src/snapshot/tests.rs`, and `a_copy_whose_first_record_is_slow_to_come_draws_level_with_a_moving_world` in `driver/feeds/tests.rs`.
+**Tests.** `a_download_ends_although_every_answer_takes_longer_than_a_round_waits_at_first` in `crates/witness/src/snapshot/tests.rs`, and `a_copy_whose_first_record_is_slow_to_come_draws_level_with_a_moving_world` in `driver/feeds/tests.rs`. Both failed with the old waits: the first had no byte after 400 s, and the second never got a record.

@@ -45,6 +45,7 @@ A witness that was left behind checked every signature that was pushed to it, in
 ## What remains
 
 - [`record-returns`](../../bench/workloads/record-returns.toml) pauses, kills and wipes the real witness among phantoms. It has not run.
+  A small one ran once, before these fixes, with 16 seats and 28,000 actions a second on a machine with a load of over 150. It missed all three allowances, and the phantoms' own ticks were late, so it shows only that the trial works.
 - By reading, a wiped witness may still not finish at that load. Peers keep a snapshot for 7 ticks, and a pin ends once it holds 256 MiB of replaced entities, which we estimate at 10 to 20 s.
   Each new snapshot takes another pass over all 10,700 blocks, on one thread, before any page. The download's log has `rounds` and `blocks_left`, and a peer logs the end of a pin at the level `debug`.
 - A wiped witness fills its history's hole from the start, beside its download and its replay.
