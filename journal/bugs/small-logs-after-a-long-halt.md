@@ -15,3 +15,4 @@ A first start 500 s after the founding time needs no such luck. With the same di
 **Cost.** A witness whose clock is over 3.6 s ahead wastes its turns, and so does one that gets its ticks from history.
 
 **Test.** `the_overdue_ticks_of_a_halt_bring_no_copies_of_a_module_that_is_being_uploaded` in `crates/lab/tests/modules.rs`. History had 2,622 chunks for the 1,674 that count without the fix, which failed it, and 1,789 with it.
+The late start then passed too, with 2.6 MB of lanes and 1.3 MB of history. So did the first trial, whose disks again filled only at tick 38.
