@@ -30,6 +30,7 @@ mod standing;
 mod steady_clock;
 #[cfg(test)]
 mod testing;
+mod turnout;
 mod uplink;
 mod wants;
 mod witness_set;

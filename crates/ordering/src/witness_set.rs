@@ -1,7 +1,7 @@
 //! A set of witnesses that is cheap to copy and to count.
 
 use hollowmere_protocol::{FoundingRecord, WitnessId};
-use std::ops::{BitOr, Sub};
+use std::ops::{BitAnd, BitOr, Sub};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct WitnessSet([u64; FoundingRecord::WITNESSES_MAX / 64]);
@@ -26,6 +26,14 @@ impl WitnessSet {
 
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+impl BitAnd for WitnessSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at] & other.0[at]))
     }
 }
 
