@@ -195,7 +195,8 @@ def main() -> None:
     run: Path = args.gathered
     founding = json.loads((run / "founding.json").read_text())
     phase = json.loads((run / "report.json").read_text())["phases"][args.phase]
-    link_mbit_s = tomllib.loads((run / "workload.toml").read_text())["network"]["link_mbit_s"]
+    network = tomllib.loads((run / "workload.toml").read_text())["network"]
+    link_mbit_s = network.get("link_mbit_s") or network["witness_mbit_s"]
 
     founded_ms, tick_ms = founding["founded_at_ms"], founding["tick_ms"]
     begin_ms = json.loads((run / "run.json").read_text())["start_ms"] + phase["from_s"] * 1000

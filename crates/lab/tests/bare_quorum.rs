@@ -2,6 +2,7 @@
 
 use hollowmere_lab::{
     sim::{self, Judged},
+    tap::Kind,
     workload::Workload,
 };
 use rayon::prelude::*;
@@ -26,7 +27,7 @@ fn beside_a_slow_disk(seed: u64, [first_ms, then_ms]: [u32; 2]) -> Judged {
     sim::judge(&sim::play(&workload, workload.simulator).unwrap()).unwrap()
 }
 
-/// The checker excuses a witness with a slow disk, so the ticks are timed here.
+/// The checker excuses a witness with two faults, so the ticks are timed here.
 #[track_caller]
 fn assert_no_tick_takes_over_2_s(Judged { report, failures, .. }: Judged) {
     assert!(failures.is_empty(), "{failures:?}\n{report}");
@@ -43,4 +44,39 @@ fn a_disk_with_syncs_of_200_ms_makes_no_tick_late() {
 fn a_disk_that_was_very_slow_leaves_no_queue_for_the_world_to_wait_for() {
     let play = |seed| assert_no_tick_takes_over_2_s(beside_a_slow_disk(seed, [1_000, 100]));
     (1..=3).into_par_iter().for_each(play);
+}
+
+/// The two that return are heard long before they vote, since they have lost their disks.
+#[test]
+fn witnesses_that_return_do_not_end_the_patience_with_a_slow_member() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let workload: Workload = format!(
+            "name = 'bare-quorum'
+            seed = {seed}
+            world = {{ witnesses = 7, citizens = 600, entities = 2000, state_mb = 1 }}
+            network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+            simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
+            phase = [{{ for_s = 24, online = 20, actions_per_s = 20, mix = {{ move = 1 }} }}]
+            fault = [
+                {{ at_s = 3, do = 'wipe', who = {{ ids = [5, 6] }}, for_s = 9 }},
+                {{ at_s = 11, do = 'slow_disk', who = {{ ids = [5, 6] }}, delay_ms = 300, for_s = 9 }},
+                {{ at_s = 13.4, do = 'pause', who = {{ ids = [1] }}, for_s = 1.4 }},
+            ]"
+        )
+        .parse()
+        .unwrap();
+        let played = sim::play(&workload, workload.simulator).unwrap();
+        let returning = played.plan.start_ms + 12_000..played.plan.start_ms + 15_800;
+        let signed = played.signed.iter().filter(|it| returning.contains(&it.at_ms));
+        let given_up = Vec::from_iter(signed.filter(|it| it.kind == Kind::Nullify));
+        assert_eq!(given_up.first(), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn seeds_with_poor_hosts_pass() {
+    (sim::FIRST_WITH_POOR_HOSTS..sim::FIRST_WITH_POOR_HOSTS + 8).into_par_iter().for_each(|seed| {
+        let (_, Judged { failures, .. }) = sim::run_seed(seed).unwrap();
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+    });
 }

@@ -18,6 +18,9 @@ use crate::workload::{Cheat, Harm, Workload};
 const BASE_ALLOWANCE_MS: u64 = 10_000;
 /// The 128 ticks for which a reopening's uncounted members stay so.
 const BARRED_MS: u64 = 76_800;
+/// The bounds that `docs/guarantees.md` states. A witness whose only trouble is within one of them is healthy.
+pub const SYNC_MS_MAX: u64 = 200;
+pub const STOLEN_PERCENT_MAX: u32 = 50;
 const NEVER: u64 = u64::MAX;
 /// From a `replace` or a `hand_over` until the newcomer's first tick.
 pub const SEAT_BEGINS_MS_MAX: u64 = 150_000;
@@ -315,8 +318,11 @@ impl Health {
     fn connected_among(&self, seated: &[usize], from_ms: u64, to_ms: u64) -> Vec<usize> {
         let (partitions, others): (Vec<_>, Vec<_>) =
             self.felt(from_ms..to_ms + 1).partition(|fault| !fault.sides.is_empty());
-        let healthy =
-            seated.iter().copied().filter(|&id| !others.iter().any(|fault| fault.hits(id)));
+        let is_healthy = |&id: &usize| {
+            let mut harms = others.iter().filter(|fault| fault.hits(id)).map(|fault| &fault.harm);
+            harms.next().is_none_or(is_borne) && harms.next().is_none()
+        };
+        let healthy = seated.iter().copied().filter(is_healthy);
         largest_group(healthy.collect(), &partitions)
     }
 
@@ -431,6 +437,14 @@ fn cannot_sign(harm: &Harm) -> bool {
         Harm::Byzantine { how: Cheat::WrongHash }
             | Harm::DiskFull
             | Harm::Diverge { bad_build: true }
+    )
+}
+
+fn is_borne(harm: &Harm) -> bool {
+    matches!(
+        harm,
+        Harm::SlowDisk { delay_ms: ..=SYNC_MS_MAX }
+            | Harm::StolenCores { percent: ..=STOLEN_PERCENT_MAX }
     )
 }
 

@@ -19,7 +19,7 @@ use std::{
     ops::Range,
 };
 
-pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX};
+pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX, STOLEN_PERCENT_MAX, SYNC_MS_MAX};
 pub use operators::Knowledge;
 pub use relays::RelayConditions;
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,7 @@ pub struct Conditions {
     pub severed_from: BTreeSet<usize>,
     pub send_delay_ms: u64,
     pub sync_delay_ms: u64,
+    pub stolen_percent: u32,
     pub disk_full: bool,
     pub clock_offset_ms: i64,
     /// When its bad build was installed. All who got it then go wrong in the same tick.
@@ -234,6 +235,9 @@ impl Schedule {
                 }
                 Harm::Slow { delay_ms } => now.send_delay_ms += delay_ms,
                 Harm::SlowDisk { delay_ms } => now.sync_delay_ms += delay_ms,
+                Harm::StolenCores { percent } => {
+                    now.stolen_percent = now.stolen_percent.max(percent);
+                }
                 Harm::DiskFull => now.disk_full = true,
                 Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
                 Harm::CorruptDisk { .. } | Harm::HandOver { .. } | Harm::Misplace { .. } => {}

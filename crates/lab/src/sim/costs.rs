@@ -17,7 +17,7 @@ use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use parking_lot::Mutex;
 
 use super::process::Process;
-use crate::workload::Network;
+use crate::workload::{Network, Setup};
 
 /// Of the clock, with all cores at work.
 const EXECUTION_PER_UNIT: Duration = Duration::from_nanos(3_500);
@@ -65,7 +65,8 @@ pub struct Costs {
     process: Process,
     scale: u32,
     cores: Queue,
-    gateway: Queue,
+    /// `None` if it shares `cores`.
+    gateway: Option<Queue>,
     /// Connections are read on other threads than rounds run on, so a round waits for one of them at most.
     reader: tokio::sync::Mutex<()>,
     link: Queue,
@@ -78,12 +79,13 @@ pub struct Costs {
 }
 
 impl Costs {
-    pub fn new(process: Process, scale: u32, network: &Network) -> Arc<Self> {
+    pub fn new(process: Process, setup: Setup, network: &Network) -> Arc<Self> {
+        let (scale, gateway) = (setup.scale, (!setup.shares_cores).then(Queue::default));
         // Only a link that players share with the other witnesses can be measured.
         let told_mbit_s = network.link_mbit_s.and(network.told_mbit_s());
         let uplink = told_mbit_s.map_or_else(Uplink::default, |_| Uplink::measured());
         uplink.declare(LINK_MBIT_S.div_ceil(scale.max(1)).min(told_mbit_s.unwrap_or(u32::MAX)));
-        let (cores, gateway, reader, link, history, rebuilt) = Default::default();
+        let (cores, reader, link, history, rebuilt) = Default::default();
         let sampled = (process.current(), Default::default()).into();
         Arc::new(Self {
             process,
@@ -99,7 +101,7 @@ impl Costs {
         })
     }
 
-    /// Since the last call. Here the gateway has cores of its own, whose shortage shows only in its rounds.
+    /// Since the last call. The shortage of a gateway's own cores shows only in its rounds.
     pub fn take_busy_share(&self) -> f64 {
         let now = self.process.current();
         let done = self.cores.done(now);
@@ -110,12 +112,12 @@ impl Costs {
 
     pub async fn accept(&self) {
         let _turn = self.reader.lock().await;
-        self.wait_until(self.book(&self.gateway, CONNECTION, 1)).await;
+        self.wait_until(self.serve(CONNECTION, 1)).await;
     }
 
     pub async fn receive(&self) {
         let _turn = self.reader.lock().await;
-        self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
+        self.wait_until(self.serve(FRAME_IN, 1)).await;
     }
 
     /// A turn among the readers, in which nothing is done.
@@ -125,8 +127,8 @@ impl Costs {
 
     /// One write, which completes so many updates. Returns when its last byte has left.
     pub fn write(&self, bytes: usize, updates: usize) -> SystemTime {
-        self.book(&self.gateway, FRAME_OUT_CORKED, updates.saturating_sub(1));
-        let written_at = self.book(&self.gateway, FRAME_OUT, 1);
+        self.serve(FRAME_OUT_CORKED, updates.saturating_sub(1));
+        let written_at = self.serve(FRAME_OUT, 1);
         self.link.book(written_at, BYTE_OUT * self.scale * bytes as u32)
     }
 
@@ -137,7 +139,7 @@ impl Costs {
 
     /// When the gateway has done all that was asked of it, if that is worth a sleep.
     pub fn busy_until(&self) -> Option<SystemTime> {
-        let free_at = self.gateway.book(self.process.current(), Duration::ZERO);
+        let free_at = self.serve(Duration::ZERO, 0);
         let free_at =
             free_at.max(self.link.book(self.process.current(), Duration::ZERO) - LINK_QUEUE);
         Some(free_at).filter(|&at| at >= self.process.current() + SLEEP_MIN)
@@ -154,6 +156,17 @@ impl Costs {
             rebuilt.entry(tick).or_insert_with(build).1
         };
         self.wait_until(ready_at).await;
+    }
+
+    fn serve(&self, each: Duration, count: usize) -> SystemTime {
+        match &self.gateway {
+            Some(own) => self.work(own, each, count),
+            None => self.work(&self.cores, each / 2, count),
+        }
+    }
+
+    fn work(&self, queue: &Queue, each: Duration, count: usize) -> SystemTime {
+        self.book(queue, self.process.stretch(each), count)
     }
 
     fn book(&self, queue: &Queue, each: Duration, count: usize) -> SystemTime {
@@ -182,7 +195,7 @@ impl Execute for ChargedExecutor {
     ) -> Result<Executed, ExecuteError> {
         let Costs { process, cores, .. } = &*self.costs;
         let units = inputs.iter().map(Action::work).sum();
-        let done_at = self.costs.book(cores, EXECUTION_PER_UNIT, units);
+        let done_at = self.costs.work(cores, EXECUTION_PER_UNIT, units);
         if done_at >= process.current() + SLEEP_MIN {
             process.block_until(done_at);
         }
@@ -191,7 +204,7 @@ impl Execute for ChargedExecutor {
 
     /// Called for each batch that was checked.
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        self.costs.book(&self.costs.cores, SIGNATURE, actions.len());
+        self.costs.work(&self.costs.cores, SIGNATURE, actions.len());
         self.inner.prefetch(world, actions);
     }
 }

@@ -119,6 +119,9 @@ pub fn draw(seed: u64) -> String {
     if seed >= super::FIRST_WITH_SIZES {
         return super::sizes::draw(seed);
     }
+    if seed >= super::FIRST_WITH_POOR_HOSTS {
+        return super::poor_hosts::draw(seed);
+    }
     if seed >= super::FIRST_WITH_RUSHES {
         return super::rushes::draw(seed);
     }

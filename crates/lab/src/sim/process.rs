@@ -10,7 +10,7 @@ use std::{
     ops::RangeInclusive,
     pin::pin,
     sync::Arc,
-    task::{Poll, Waker},
+    task::{Poll, Waker, ready},
     time::{Duration, SystemTime},
 };
 
@@ -26,7 +26,10 @@ use hollowmere_state::Disk;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};
 
-use super::drive::{Drive, File};
+use super::{
+    drive::{Drive, File},
+    steal::{Seat, Stall, Thief},
+};
 use crate::workload::{Folder, Setup};
 
 /// The longest that things take on a healthy machine. Each takes a random time up to that.
@@ -61,6 +64,7 @@ struct Pulse {
     fuse: Option<u32>,
     /// How far the task that is being polled has run ahead of the simulated clock, by working.
     worked: Duration,
+    thief: Option<Thief>,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -72,6 +76,7 @@ impl Life {
             paused: None,
             fuse: None,
             worked: Duration::ZERO,
+            thief: None,
             rng,
         });
         Arc::new(Self { drive, opened: Drive::default(), pace, span, pulse })
@@ -96,6 +101,22 @@ impl Life {
         } else {
             paused.take().into_iter().flatten().for_each(Waker::wake);
         }
+    }
+
+    /// Its host takes this part of each core from now on.
+    pub fn set_stolen(&self, percent: u32, clock: &deterministic::Context) {
+        if percent != self.stolen_percent() {
+            let Pulse { thief, rng, .. } = &mut *self.pulse.lock();
+            *thief = (percent > 0).then(|| Thief::new(clock.child("thief"), percent, rng.random()));
+        }
+    }
+
+    fn stolen_percent(&self) -> u32 {
+        self.pulse.lock().thief.as_ref().map_or(0, |thief| thief.percent)
+    }
+
+    fn stall(&self, seat: &mut Option<Seat>) -> Option<Stall> {
+        self.pulse.lock().thief.as_mut()?.wake(seat)
     }
 
     fn may_run(&self, waker: &Waker) -> bool {
@@ -157,6 +178,11 @@ impl Process {
             done_at.duration_since(self.inner.current()).unwrap_or_default();
     }
 
+    /// How long work takes on what the host leaves of the cores.
+    pub fn stretch(&self, work: Duration) -> Duration {
+        work * 100 / (100 - self.life.stolen_percent())
+    }
+
     fn worked(&self) -> Duration {
         self.life.pulse.lock().worked
     }
@@ -191,7 +217,13 @@ impl Spawner for Process {
                     }
                     result
                 });
+                let (mut seat, mut stall) = (None, None);
                 poll_fn(|context| {
+                    stall = stall.take().or_else(|| life.stall(&mut seat));
+                    if let Some(stall) = &mut stall {
+                        ready!(stall.as_mut().poll(context));
+                    }
+                    stall = None;
                     if !life.may_run(context.waker()) {
                         return Poll::Pending;
                     }

@@ -25,7 +25,7 @@ use crate::{
     faults::cards::Way,
     run::RelayStart,
     schedule::RelayConditions,
-    workload::{Network, RelayHarm},
+    workload::{Network, RelayHarm, Setup},
 };
 
 pub struct RelayMachine {
@@ -130,7 +130,8 @@ impl RelayMachine {
         let context = context.child("relay").with_attribute("number", number);
         let (root, process) =
             Process::begin(context.with_attribute("life", self.starts.len()), &life);
-        let costs = Costs::new(process.child("costs"), setup.scale, &Network::default());
+        let alone = Setup { shares_cores: false, ..setup };
+        let costs = Costs::new(process.child("costs"), alone, &Network::default());
         let (dock, hop) = (Arc::default(), plan.workload.network.path_of_relay().hop);
         let link = Link {
             process: process.child("link"),
