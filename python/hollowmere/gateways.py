@@ -29,7 +29,7 @@ ROUNDS_MAX, ROUND_PAUSE_S = 4, 0.3
 # meet their time limit.
 FATES_AT_ONCE = 4
 # A `?` or `#` would cut our path off, and an honest witness's answer to another question would pass for its lie.
-SOUND_URL = re.compile(r"https?://[^\s?#]+")
+SOUND_URL = re.compile(r"https?://[^\s?#]{1,504}")
 # What a witness can cause by not answering properly, without being caught in a lie.
 FAILURES = (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, RecursionError)
 

@@ -18,7 +18,7 @@ from test_witnesses import story
 import hollowmere
 from hollowmere import Closed, Fate, Founding, Key, Tick, Unreachable, World, game, to_json, transport
 from hollowmere.game import Bot, Rejected, Tile
-from hollowmere.troubles import without_passwords
+from hollowmere.troubles import trouble_at, without_passwords
 
 EXPIRED = Fate(Key().sign(bytes(32), 1, 2**63, 7, b"verb"), "expired", 7)
 PASSWORD = "made-up-word"
@@ -151,6 +151,11 @@ async def test_an_error_names_a_timeout_and_no_password(dev: Dev, monkeypatch: p
 )
 def test_no_part_of_a_password_is_shown(text: str, shown: str) -> None:
     assert without_passwords(text) == shown
+
+
+def test_a_strangers_text_of_any_length_is_cut_short_and_no_password_with_it() -> None:
+    assert len(trouble_at("http://one:1", "/a:@" + "://" * 30_000)) < 1_100
+    assert without_passwords(f"http://ada:{'word' * 1_000}@host") == "http://***@host"
 
 
 def serve(monkeypatch: pytest.MonkeyPatch, before_answering: Any) -> None:

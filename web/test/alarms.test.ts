@@ -3,7 +3,7 @@
 
 import { expect, onTestFinished, test } from "vitest";
 import { claimRecovery, fingerprint, isRecoverable, Key, liveKey, lookUpGuard } from "../src/client/index.ts";
-import { NO_GUARDIANS, readRequest, requestFor, type Client } from "../src/client/index.ts";
+import { NO_GUARDIANS, readRequest, recover, requestFor, type Client } from "../src/client/index.ts";
 import { LIFE_TICKS } from "../src/client/protocol/actions.ts";
 import { CLOCK_ID } from "../src/client/protocol/recovery.ts";
 import { friend } from "./guarded.ts";
@@ -150,6 +150,26 @@ test("a strange owner's key is reported on storage that 0.2.0 wrote", async () =
   await ada.page.goto(stage.url);
   await ada.sees("has a new owner's key");
   expect(await ada.page.locator(".alerts").textContent()).toContain(fingerprint(thief.public));
+});
+
+test.each([
+  ["Replace this key", "Only this browser has your new key"],
+  ["Add a second key", "Save file"],
+])("after %s, a key that the browser has seen is reported once it is made an owner's", async (deed, done) => {
+  const { ward, guardian } = await guarded();
+  const ada = await pageOf(stage, ward);
+  await ada.press("Keys");
+  await ada.press(deed);
+  await ada.sees(done);
+  const lent = (await secretsIn(ada)).find((it) => it !== ward.key!.secret);
+  const key = deed === "Add a second key" ? new Key(lent) : ward.key!;
+  ward.close();
+  await guardian.act({ type: "approve_recovery", ward: ward.citizen, key: key.public });
+  (await recover(stage.world, ward.citizen, key)).close();
+  await ada.sees("has a new owner's key");
+  expect(await ada.page.locator(".alerts").textContent()).toContain(fingerprint(key.public));
+  await ada.press("That key is mine");
+  await expect.poll(() => ada.page.locator(".alerts").textContent()).not.toContain(fingerprint(key.public));
 });
 
 test("a second key from elsewhere is reported, unless it was there at the sign-in", async () => {

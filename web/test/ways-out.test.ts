@@ -80,6 +80,12 @@ test.each([
   ["http://one:1, http://ada:w/rd@two:1", "http://one:1, http://***@two:1"],
 ])("no part of the password in %s is shown", (text, shown) => expect(withoutPasswords(text)).toBe(shown));
 
+test("a stranger's text of any length is cut short, and no password with it", () => {
+  const shown = troubleAt("http://one:1", new Error(`/a:@${"://".repeat(30_000)}`));
+  expect(shown.length).toBeLessThan(1_100);
+  expect(withoutPasswords(`http://ada:${"word".repeat(1_000)}@host`)).toBe("http://***@host");
+});
+
 test("an error names a timeout, also in the middle of a body, and why each address of a name failed", async () => {
   const timer = new AbortController();
   const timeout = vi.spyOn(AbortSignal, "timeout").mockReturnValue(timer.signal);

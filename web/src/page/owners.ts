@@ -6,12 +6,15 @@ import { read } from "./storage.ts";
 
 const liveKeysOf = (me: Citizen) => me.keys.filter((key) => key.revoked_at === null);
 
+/** A key is known in one role. A second key that has become an owner's is news. */
+const roleOf = (key: Hex, isOwner: boolean) => (isOwner ? key : `${key}:second`);
+
 export class Owners {
   constructor(readonly game: Game) {}
 
   /** For a sign-in that brings a citizen to this browser. The keys that it has then are the player's own. */
   acceptAll(citizen: number, me: Citizen): void {
-    const keys = liveKeysOf(me).map((key) => key.public);
+    const keys = liveKeysOf(me).map((key) => roleOf(key.public, key.owner));
     this.game.store(this.game.noteName("owners", citizen), keys);
   }
 
@@ -24,16 +27,27 @@ export class Owners {
     const own = game.me && liveKey(game.me, game.publicKey!);
     // An older record may list a second key that this browser has revoked and deleted.
     if (!own || game.tick!.recordTick < (game.stored.keysChangedAt ?? 0)) return [];
-    const held = game.keys.keyring.of(game.saved.citizen!).map((kept) => kept.public);
-    const known = [own.public, ...held, ...(read<Hex[]>(this.#name) ?? [])];
-    return liveKeysOf(game.me!).filter(
-      (key) => (key.owner || own.owner) && !known.includes(key.public) && !game.passkeys.holds(key.public),
-    );
+    const held = game.keys.keyring.of(game.saved.citizen!).filter(({ isDead }) => !isDead);
+    const known = [...held.map((kept) => roleOf(kept.public, !kept.isLent || !!kept.isRequested)), ...this.#accepted];
+    const isKnown = (key: Hex, isOwner: boolean) =>
+      key === own.public || game.passkeys.holds(key) || known.includes(key) || known.includes(roleOf(key, isOwner));
+    return liveKeysOf(game.me!).filter((key) => (key.owner || own.owner) && !isKnown(key.public, key.owner));
   }
 
-  accept(key: Hex): void {
-    this.game.store(this.#name, [...(read<Hex[]>(this.#name) ?? []), key]);
+  accept(key: Hex, isOwner: boolean): void {
+    this.game.store(this.#name, [...this.#accepted, roleOf(key, isOwner)]);
     this.game.changed();
+  }
+
+  /** A revoked key may be in other hands, so it is news if it returns. */
+  forgetRevoked(me: Citizen): void {
+    const revoked = me.keys.filter((key) => key.revoked_at !== null && !liveKey(me, key.public));
+    const kept = this.#accepted.filter((role) => !revoked.some((key) => role.startsWith(key.public)));
+    if (kept.length < this.#accepted.length) this.game.store(this.#name, kept);
+  }
+
+  get #accepted(): string[] {
+    return read<string[]>(this.#name) ?? [];
   }
 
   get #name(): string {

@@ -74,7 +74,7 @@ export function GuardAlerts({ game }: Props) {
               Revoke that key
             </ActButton>
           </OwnerOnly>
-          <button class="button" onClick={() => game.owners.accept(key)}>
+          <button class="button" onClick={() => game.owners.accept(key, owner)}>
             That key is mine
           </button>
         </div>
