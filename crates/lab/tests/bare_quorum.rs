@@ -60,13 +60,13 @@ fn witnesses_that_return_do_not_end_the_patience_with_a_slow_member() {
             fault = [
                 {{ at_s = 3, do = 'wipe', who = {{ ids = [5, 6] }}, for_s = 9 }},
                 {{ at_s = 11, do = 'slow_disk', who = {{ ids = [5, 6] }}, delay_ms = 300, for_s = 9 }},
-                {{ at_s = 13.4, do = 'pause', who = {{ ids = [1] }}, for_s = 1.4 }},
+                {{ at_s = 13.4, do = 'slow_disk', who = {{ ids = [1] }}, delay_ms = 1500, for_s = 0.6 }},
             ]"
         )
         .parse()
         .unwrap();
         let played = sim::play(&workload, workload.simulator).unwrap();
-        let returning = played.plan.start_ms + 12_000..played.plan.start_ms + 15_800;
+        let returning = played.plan.start_ms + 12_000..played.plan.start_ms + 24_000;
         let signed = played.signed.iter().filter(|it| returning.contains(&it.at_ms));
         let given_up = Vec::from_iter(signed.filter(|it| it.kind == Kind::Nullify));
         assert_eq!(given_up.first(), None, "seed {seed}");
