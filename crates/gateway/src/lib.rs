@@ -22,6 +22,7 @@ mod certificates;
 mod clock;
 mod connection;
 mod conversation;
+mod cookies;
 mod cores;
 mod counters;
 mod crowding;

@@ -6,6 +6,7 @@ use crate::{
     behind::Behind,
     certificates::{self, Certificates},
     clock::{MachineClock, now},
+    cookies::WithoutCookies,
     doorkeeper::Doorkeeper,
     http,
     limits::{OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
@@ -366,6 +367,7 @@ impl Gateway {
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(16 << 10);
         // A request runs to its end although its sender has hung up, and so is paid for.
         http.half_close(true);
+        let socket = WithoutCookies::new(socket, (self.clone(), visitor.clone()));
         let mut connection = http.serve_connection(TokioIo::new(socket), service).with_upgrades();
         tokio::select! {
             biased;
@@ -373,7 +375,7 @@ impl Gateway {
             _ = &mut connection => {}
             () = visitor.displaced() => {
                 if let Some(parts) = connection.into_parts() {
-                    self.say_busy(parts.io.inner());
+                    self.say_busy(&parts.io.inner().socket);
                 }
             }
         }
