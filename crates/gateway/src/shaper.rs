@@ -166,7 +166,8 @@ impl Shaper {
         self.schedule.lock().address(sender.origin.address()).try_pay(cost, now())
     }
 
-    async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
+    /// Each class gets an equal share, whatever it holds.
+    pub async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
         let path = [class, network, address, connection];
         while !self.schedule.lock().try_pay(path, cost, now()) {
             let (call, paid) = oneshot::channel();

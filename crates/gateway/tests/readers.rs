@@ -59,9 +59,7 @@ async fn one_reader_of_old_ticks_gets_no_more_than_each_of_four_followers() {
     assert!(share >= 70, "the followers got {share}%");
 }
 
-/// `journal/bugs/greedy-readers.md`
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the follower got")]
 async fn readers_of_old_ticks_leave_followers_half_of_the_rate() {
     let share = followers_share(1, 20).await;
     assert!(share >= 40, "the follower got {share}%");

@@ -10,7 +10,7 @@ use axum::{
 };
 use bytes::Bytes;
 use hollowmere_network::Topic;
-use hollowmere_protocol::{Action, api::Reason, decode, encode};
+use hollowmere_protocol::{Action, api::Reason, decode, decode_first, encode};
 use hollowmere_witness::snapshot;
 use parking_lot::Mutex;
 use std::{
@@ -31,6 +31,9 @@ const ASKS_MAX: u64 = 64;
 const ASKS_SURE: u64 = 6;
 /// Reading is cheaper than sending, but a short answer must not be a way to read for free.
 const READ_BYTES_PER_BYTE: usize = 4;
+
+/// Whoever asks for one of so many newest ticks counts as a follower.
+const FOLLOWED_TICKS: u64 = 256;
 
 /// How long a question about the next tick waits for that tick. History holds its own as long.
 const HOLD_MAX: Duration = Duration::from_secs(2);
@@ -93,6 +96,7 @@ pub(super) async fn answer(
     };
     let is_snapshot = topic == Topic::Snapshot;
     let cost_min = if is_snapshot { snapshot::COST_PER_REQUEST_BYTE * request.len() } else { 0 };
+    let class = gateway.class_of(topic, &request, &visitor.sender);
     let answer = async {
         if topic == Topic::History {
             return gateway.source().answer_from_history(request).await;
@@ -112,7 +116,7 @@ pub(super) async fn answer(
         // The work is done, so the place stays taken until it is paid for, even if the connection goes.
         let paying = tokio::spawn(async move {
             let pay = async {
-                payer.follower_bytes.pay_at(path, cost).await;
+                payer.follower_bytes.pay_as(class, path, cost).await;
                 // The newest tick is for a follower's own running streams.
                 if matches!(topic, Topic::Inputs | Topic::Certificate) {
                     payer.config.uplink.spend(bytes, now());
@@ -147,6 +151,17 @@ async fn admit_all(
         return Ok(encode(&vec![Some(Reason::NotReady)]).into_response());
     }
     Ok(encode(&gateway.admit_all(actions, visitor).await).into_response())
+}
+
+impl Gateway {
+    /// Only a follower has a pace to keep. So each network has a share of the rate for the newest ticks and for
+    /// snapshots, and all readers of older ticks together have one more.
+    fn class_of(&self, topic: Topic, mut request: &[u8], sender: &Sender) -> u64 {
+        let newest = self.feed().ticks().newest_tick().unwrap_or_default();
+        let is_old = |tick| newest.since(tick) > FOLLOWED_TICKS;
+        let reads_old = topic == Topic::History && decode_first(&mut request).is_ok_and(is_old);
+        if reads_old { u64::MAX } else { sender.origin.network() }
+    }
 }
 
 impl Ask {
