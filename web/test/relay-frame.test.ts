@@ -8,8 +8,8 @@ interface Listener {
   onmessage?: (event: object) => void;
 }
 
-/** How many messages the frame posts for so many frames of one byte, while its worker reads none. */
-function postedFor(frameCount: number): number {
+/** How many messages the frame posts for so many frames of one byte, while its worker reads all or none. */
+function postedFor(frameCount: number, isRead = false): number {
   const sockets: Listener[] = [];
   class WebSocket {
     constructor() {
@@ -24,16 +24,20 @@ function postedFor(frameCount: number): number {
   runInNewContext(readFileSync(new URL("../src/page/relay-frame.js", import.meta.url), "utf8"), frame);
   const streams: Listener = {};
   frame.onmessage!({ source: "page", ports: [streams] });
-  streams.onmessage!({ data: "ws://gateway.invalid", ports: [{ postMessage: () => posted++ }] });
-  for (let sent = 0; sent < frameCount; sent++) sockets[0]?.onmessage!({ data: new ArrayBuffer(1) });
+  const port: Listener & Record<string, unknown> = { postMessage: () => posted++, close() {} };
+  streams.onmessage!({ data: "ws://gateway.invalid", ports: [port] });
+  for (let sent = 0; sent < frameCount; sent++) {
+    sockets[0]?.onmessage!({ data: new ArrayBuffer(1) });
+    if (isRead) port.onmessage!({ data: 1 });
+  }
   return posted;
 }
 
 test("the frame passes a gateway's frames on", () => {
   expect(postedFor(3)).toBe(3);
+  expect(postedFor(30_000, true)).toBe(30_000);
 });
 
-// journal/bugs/one-gateway-freezes-the-page.md
-test.fails("a gateway's flood of tiny frames does not queue up without bound", () => {
+test("a gateway's flood of tiny frames does not queue up without bound", () => {
   expect(postedFor(30_000)).toBeLessThan(10_000);
 });

@@ -56,6 +56,21 @@ export function startCookieSetter(path = "/", onStream = () => {}) {
   return listen(server);
 }
 
+/** A cheat that sends each stream so many one-byte `Filler` frames a second, and nothing else. */
+export function startFlooder(framesPerSecond: number, onStream: () => void) {
+  const server = createServer((_, response) => response.writeHead(503).end());
+  const burst = Buffer.alloc(3 * (framesPerSecond / 100), Uint8Array.of(0x82, 1, 11));
+  const streams = new WebSocketServer({ noServer: true });
+  server.on("upgrade", (request, socket, head) =>
+    streams.handleUpgrade(request, socket, head, (player) => {
+      const timer = setInterval(() => socket.writableNeedDrain || socket.write(burst), 10);
+      player.on("error", () => {}).on("close", () => clearInterval(timer));
+      onStream();
+    }),
+  );
+  return listen(server);
+}
+
 /** A request for a proof of the present, whose bytes are no JSON. */
 export async function passPost(witness: string, request: IncomingMessage, response: ServerResponse): Promise<void> {
   const answer = fetch(witness + request.url, { method: "POST", body: await arrayBuffer(request) });

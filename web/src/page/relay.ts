@@ -9,6 +9,8 @@ import type { Connect } from "../client/socket.ts";
 import script from "./relay-frame.js?raw";
 
 const REPLY_BYTES_MAX = 4 << 20;
+/** The frame is told whenever so many more have been read. */
+const READ_FRAMES_TOLD = 128;
 
 type Report = { type: "opened" | "closed" } | { type: "frame"; frame: ArrayBuffer | string };
 
@@ -28,9 +30,11 @@ export const connectThrough =
   (url, handlers) => {
     const { port1: port, port2 } = new MessageChannel();
     streams.postMessage(`${url.replace(/^http/, "ws")}/v1/stream`, [port2]);
+    let readCount = 0;
     port.onmessage = ({ data }: MessageEvent<Report>) => {
       if (data.type !== "frame") return handlers[data.type]();
       const { frame } = data;
+      if (++readCount % READ_FRAMES_TOLD === 0) port.postMessage(READ_FRAMES_TOLD);
       // An empty frame is malformed, as these are.
       handlers.frame(new Uint8Array(typeof frame === "string" || frame.byteLength > REPLY_BYTES_MAX ? [] : frame));
     };
