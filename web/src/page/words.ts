@@ -16,6 +16,7 @@ import {
 } from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 import type { Deed } from "./deeds.ts";
+import { isolated } from "./direction.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
 /** At most five characters, and never more than the value. */
@@ -205,7 +206,7 @@ export const USELESS_PASSKEY = "It restores nothing, so delete it if your passke
 /** For the page's own actions, of which only a passkey's adds an owner. */
 export function notDoneInWords(verb: Verb, why: string): string {
   if (verb.type === "add_key" && verb.owner) return `Your passkey was not added: ${why}. ${USELESS_PASSKEY}`;
-  return `“${verb.type === "say" ? `Say: ${verb.text}` : verbInWords(verb)}” was not done: ${why}`;
+  return `“${verb.type === "say" ? `Say: ${isolated(verb.text)}` : verbInWords(verb)}” was not done: ${why}`;
 }
 
 export function rejectionInWords({ type }: Fate, isKeyRevoked = false): string {
@@ -235,7 +236,7 @@ export function openingTroubleInWords(message: string): string {
 export function thingInWords(thing: Thing, now: number, me?: Citizen | null): string {
   switch (thing.type) {
     case "citizen":
-      return thing.name;
+      return isolated(thing.name);
     case "resource": {
       const { gives, skill, level: least, guard } = RESOURCES[thing.kind];
       const isLocked = me && level(me.career.xp[skill]) < least;

@@ -5,6 +5,7 @@ import type { Outcome, Person, Thing, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
 import type { Deed } from "../deeds.ts";
+import { isolated } from "../direction.ts";
 import type { Game } from "../game.ts";
 import { SPEECH_TICKS, type Named } from "../hearing.ts";
 import { isClosedAlready } from "../orders.ts";
@@ -262,7 +263,7 @@ export class MapView {
   }
 
   #nameOf(who: Named): string {
-    return this.game.hearing.needsNumber(who) ? `${who.name} #${who.id}` : who.name;
+    return this.game.hearing.needsNumber(who) ? `${isolated(who.name)} #${who.id}` : who.name;
   }
 
   /** In order of importance, because a label gives way to those before it. */

@@ -1,5 +1,6 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
+import { withoutTurns } from "../direction.ts";
 import type { Line } from "../floods.ts";
 import { nextStep } from "../quests.ts";
 import { plainText } from "../words.ts";
@@ -78,7 +79,7 @@ function Log({ game }: Props) {
             <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
               <Who game={game} who={line} />
             </button>{" "}
-            <bdi>{line.text}</bdi>
+            <bdi>{withoutTurns(line.text)}</bdi>
           </li>
         ))}
       </ol>

@@ -6,6 +6,7 @@ import { decode } from "../../client/borsh.ts";
 import { accountFor, GOODS, lapseTicks, LAST_ID, toHandle, Verb } from "../../client/index.ts";
 import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
 import { bodyOf } from "../deeds.ts";
+import { isolated } from "../direction.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
 import { deedInWords, fateInWords, figure, resultInWords, short, thingInWords, verbInWords } from "../words.ts";
@@ -33,14 +34,14 @@ const go = (hash: string) => void (location.hash = hash);
 const timeOf = (game: Game, tick: number) => new Date(game.record.founded_at_ms + tick * game.record.tick_ms);
 const didInWords = ({ verb, outcome }: Applied) => (outcome ? resultInWords(verb, outcome) : UNREADABLE);
 const askedInWords = ({ verb }: { verb?: Verb | null }) =>
-  !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
+  !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${isolated(verb.text)}”` : verbInWords(verb);
 
 /** The id's holder in `tick`, who may be another than today's if there has been time for a lapse. */
 function nameOf(game: Game, id: number, tick: number): string {
   const thing = game.things.get(id);
   const { citizens, citizen_slots } = game.record.world;
   const isSameHolder = id < citizens || game.now - tick <= lapseTicks(citizen_slots);
-  return thing?.type === "citizen" && isSameHolder ? `${thing.name} (${id})` : `Citizen ${id}`;
+  return thing?.type === "citizen" && isSameHolder ? `${isolated(thing.name)} (${id})` : `Citizen ${id}`;
 }
 
 /** What to put in a link, or why there is nothing to look up. A name is not unique, so it gives ids to choose from. */
@@ -330,7 +331,7 @@ function EntityView({ game, link: { subject } }: ViewProps) {
 
 function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: number): string {
   if (!record) return "vacant";
-  if (record.type === "citizen") return record.name;
+  if (record.type === "citizen") return isolated(record.name);
   if (record.type === "book") return `the order book for ${record.good}`;
   if (record.type === "handles") return "a part of the directory of handles";
   if (record.type === "pool") return `orders to ${record.side} ${record.good} at ${record.price}`;

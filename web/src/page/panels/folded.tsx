@@ -1,6 +1,7 @@
 // Who said the lines that the chat has folded away.
 
 import { useState } from "preact/hooks";
+import { withoutTurns } from "../direction.ts";
 import type { Game } from "../game.ts";
 import { figure, some } from "../words.ts";
 import { Who } from "./names.tsx";
@@ -49,7 +50,7 @@ export function Folded({ game }: Props) {
                 citizen {last.id} · {some(count, "line")}
               </small>
               <p>
-                <bdi>{last.text}</bdi>
+                <bdi>{withoutTurns(last.text)}</bdi>
               </p>
             </div>
             <button class="button plain" onClick={() => game.mark("unfolded", [last.id], true)}>

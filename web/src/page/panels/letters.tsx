@@ -2,6 +2,7 @@
 
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { liveKey } from "../../client/index.ts";
+import { withoutTurns } from "../direction.ts";
 import type { Game } from "../game.ts";
 import { isOwn, type Copy } from "../letters.ts";
 import { duration, plainText } from "../words.ts";
@@ -97,7 +98,11 @@ export function Correspondence({ game }: Props) {
       <ol class="thread" aria-label="Letters" ref={list}>
         {thread.map((copy) => (
           <li key={copy.id} class={isOwn(copy) ? `own ${copy.state}` : ""}>
-            {copy.text === null ? <i>No key in this browser opens this letter.</i> : <bdi>{copy.text}</bdi>}
+            {copy.text === null ? (
+              <i>No key in this browser opens this letter.</i>
+            ) : (
+              <bdi>{withoutTurns(copy.text)}</bdi>
+            )}
             <small>{STATES[copy.state] ?? ageOf(game, copy)}</small>
           </li>
         ))}

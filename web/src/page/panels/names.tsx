@@ -1,5 +1,6 @@
 // How a citizen is named. A handle is a green badge, which no name can imitate.
 
+import { withoutTurns } from "../direction.ts";
 import type { Named } from "../hearing.ts";
 import { useLookup, type Props } from "./parts.tsx";
 
@@ -10,7 +11,7 @@ export function Who({ game, who }: Props & { who: Named }) {
   if (who.handle) return <Handle handle={who.handle} />;
   return (
     <>
-      <bdi>{who.name}</bdi>
+      <bdi>{withoutTurns(who.name)}</bdi>
       {game.hearing.needsNumber(who) && <small title="Anybody can take any name, but not this number">#{who.id}</small>}
     </>
   );
@@ -27,7 +28,7 @@ export function CitizenName({ game, id }: Props & { id: number }) {
   const record = useLookup(`${id}`, null, () => game.checker.call("entity", id, 0)).found?.value;
   return record?.type === "citizen" ? (
     <>
-      <bdi>{record.name}</bdi> ({record.handle && `@${record.handle}, `}citizen {id})
+      <bdi>{withoutTurns(record.name)}</bdi> ({record.handle && `@${record.handle}, `}citizen {id})
     </>
   ) : (
     <>citizen {id}</>

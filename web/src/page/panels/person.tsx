@@ -1,6 +1,7 @@
 // Another citizen, chosen on the map or in the chat.
 
 import { distance, ITEMS } from "../../client/index.ts";
+import { withoutTurns } from "../direction.ts";
 import { permanent } from "../links.ts";
 import { NO_GEAR } from "../map/figure.ts";
 import { watchLink } from "../spectating.ts";
@@ -24,7 +25,7 @@ export function Person({ game }: Props) {
       <div class="person">
         <Portrait id={id} look={look} />
         <div>
-          <span class="who">{handle ? <bdi>{name}</bdi> : <Who game={game} who={{ id, name }} />}</span>{" "}
+          <span class="who">{handle ? <bdi>{withoutTurns(name)}</bdi> : <Who game={game} who={{ id, name }} />}</span>{" "}
           {handle && <Handle handle={handle} />}
           <br />
           <small>
