@@ -7,6 +7,7 @@
 //! A file of release 0.2.0 does not say where it ends, so its table goes on after its last row. A replay may begin
 //! later than that only if `ticks` counts no action in between that would have given it a row.
 
+mod file;
 mod table;
 
 use crate::files::read_text;

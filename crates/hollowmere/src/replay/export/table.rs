@@ -1,21 +1,17 @@
-//! One table, as a folder of Parquet files. A file gets its name only once it is whole. Parquet has no way
-//! to append, so the newest file grows by being written again, for as long as its rows fit in one group.
+//! One table, as a folder of Parquet files. A file gets its name only once it is whole, and the newest is
+//! replaced by a [longer one](super::file).
 
+use super::file::GrowingFile;
 use anyhow::Context;
 use hollowmere_protocol::Tick;
 use parquet::{
-    basic::{Compression, ZstdLevel},
-    column::writer::{ColumnWriter, ColumnWriterImpl},
-    data_type::{ByteArray, DataType},
+    data_type::ByteArray,
     file::{
         metadata::{KeyValue, ParquetMetaData},
-        properties::WriterProperties,
         reader::{FileReader, SerializedFileReader},
         statistics::Statistics,
-        writer::SerializedFileWriter,
     },
     record::Row,
-    schema::parser::parse_message_type,
 };
 use std::{
     fs::{self, File},
@@ -26,7 +22,6 @@ use std::{
 const UNFINISHED: &str = ".unfinished";
 /// In each file's metadata, since its last ticks may have no rows. Release 0.2.0 wrote none.
 const LAST_TICK: &str = "hollowmere.last_tick";
-const GROUP_ROWS: usize = 100_000;
 
 pub enum Cell {
     Null,
@@ -42,9 +37,7 @@ pub enum End {
 
 pub struct Table {
     pub folder: PathBuf,
-    schema: &'static str,
-    rows: Vec<Vec<Cell>>,
-    writer: Option<SerializedFileWriter<File>>,
+    file: GrowingFile,
     /// The last tick of the file of that name, if there is one yet.
     published: Option<Tick>,
     /// Earlier ticks are in the files of earlier runs.
@@ -54,13 +47,11 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn open(folder: PathBuf, schema: &'static str) -> anyhow::Result<Self> {
+    pub fn open(folder: PathBuf, schema: &str) -> anyhow::Result<Self> {
         fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         Ok(Self {
+            file: GrowingFile::new(folder.join(UNFINISHED), schema)?,
             folder,
-            schema,
-            rows: Vec::new(),
-            writer: None,
             published: None,
             start: Tick(0),
             first_new: Tick(0),
@@ -129,18 +120,14 @@ impl Table {
     /// Each row has a cell for each column of the schema, of which the first is this tick.
     pub fn extend(&mut self, tick: Tick, rows: Vec<Vec<Cell>>) -> anyhow::Result<()> {
         if tick >= self.first_new.max(self.start) {
-            self.rows.extend(rows);
-        }
-        if self.rows.len() >= GROUP_ROWS {
-            self.writer = Some(self.write_group()?);
-            self.rows.clear();
+            self.file.extend(rows)?;
         }
         Ok(())
     }
 
     /// Whether the file can take more rows after it was published.
     pub fn can_grow(&self) -> bool {
-        self.writer.is_none()
+        self.file.is_small()
     }
 
     /// Makes all rows readable in one file, for those of these ticks that no earlier run has written.
@@ -148,9 +135,7 @@ impl Table {
         if last < self.start || self.published == Some(last) {
             return Ok(());
         }
-        let mut writer = self.write_group()?;
-        writer.append_key_value_metadata(KeyValue::new(LAST_TICK.into(), last.to_string()));
-        writer.into_inner()?.sync_all()?;
+        self.file.make_whole(KeyValue::new(LAST_TICK.into(), last.to_string()))?;
         fs::rename(self.folder.join(UNFINISHED), self.path(first.max(self.start)))?;
         File::open(&self.folder)?.sync_all()?;
         self.published = Some(last);
@@ -159,38 +144,8 @@ impl Table {
 
     /// Later rows go into another file. This one has been published.
     pub fn end_file(&mut self) {
-        (self.rows, self.published) = (Vec::new(), None);
-    }
-
-    fn write_group(&mut self) -> anyhow::Result<SerializedFileWriter<File>> {
-        let mut writer = self.writer.take().map_or_else(|| self.begin(), Ok)?;
-        let rows = &self.rows;
-        if rows.is_empty() {
-            return Ok(writer);
-        }
-        let mut group = writer.next_row_group()?;
-        for place in 0.. {
-            let Some(mut column) = group.next_column()? else { break };
-            let cells = rows.iter().map(|row| &row[place]);
-            match column.untyped() {
-                ColumnWriter::Int64ColumnWriter(column) => write(column, cells.map(Cell::number)),
-                ColumnWriter::ByteArrayColumnWriter(column) => {
-                    write(column, cells.map(Cell::bytes))
-                }
-                _ => unreachable!("no schema has another type"),
-            }?;
-            column.close()?;
-        }
-        group.close()?;
-        Ok(writer)
-    }
-
-    fn begin(&self) -> anyhow::Result<SerializedFileWriter<File>> {
-        let compression = Compression::ZSTD(ZstdLevel::default());
-        let properties = WriterProperties::builder().set_compression(compression).build();
-        let (file, schema) =
-            (File::create(self.folder.join(UNFINISHED))?, parse_message_type(self.schema)?);
-        Ok(SerializedFileWriter::new(file, schema.into(), properties.into())?)
+        self.file.clear();
+        self.published = None;
     }
 }
 
@@ -204,47 +159,43 @@ impl Cell {
     }
 
     /// Parquet stores an unsigned number in a signed one's bits.
-    fn number(&self) -> Option<i64> {
+    pub(super) fn number(&self) -> Option<i64> {
         if let Self::Number(number) = self { Some(number.cast_signed()) } else { None }
     }
 
-    fn bytes(&self) -> Option<ByteArray> {
+    pub(super) fn bytes(&self) -> Option<ByteArray> {
         if let Self::Bytes(bytes) = self { Some(bytes.clone()) } else { None }
     }
-}
-
-fn write<T: DataType>(
-    column: &mut ColumnWriterImpl<T>,
-    cells: impl Iterator<Item = Option<T::T>>,
-) -> parquet::errors::Result<usize> {
-    let (mut values, mut is_present) = (Vec::new(), Vec::new());
-    for cell in cells {
-        is_present.push(i16::from(cell.is_some()));
-        values.extend(cell);
-    }
-    column.write_batch(&values, Some(&is_present), None)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use parquet::record::RowAccessor;
 
-    /// journal/bugs/duckdb-and-a-growing-file.md
+    /// DuckDB reads the footer as it plans a query, and opens the name again for the rows.
     #[test]
-    #[should_panic(expected = "a query that has read the footer now finds other bytes")]
-    fn known_issue_a_file_that_grows_keeps_its_earlier_rows_where_they_were() {
+    fn a_file_that_grows_keeps_its_earlier_rows_where_they_were() {
         let folder = tempfile::tempdir().unwrap();
         let schema = "message ticks { required int64 tick; }";
-        let mut table = Table::open(folder.path().into(), schema).unwrap();
-        let [before, after] = [1, 2].map(|tick| {
-            table.extend(Tick(tick), vec![vec![Cell::Number(tick)]]).unwrap();
-            table.publish(Tick(0), Tick(tick)).unwrap();
-            fs::read(table.path(Tick(0))).unwrap()
-        });
-        // A file ends with its footer, that footer's length, and four magic bytes.
-        let (rest, end) = before.split_last_chunk::<8>().unwrap();
-        let footer_length = u32::from_le_bytes(*end.first_chunk().unwrap()) as usize;
-        let rows = &rest[..rest.len() - footer_length];
-        assert!(after.starts_with(rows), "a query that has read the footer now finds other bytes");
+        let (mut table, mut rows) = (Table::open(folder.path().into(), schema).unwrap(), vec![]);
+        let mut ticks = Vec::<i64>::new();
+        for tick in 1..=300 {
+            let count = if tick == 299 { 100_000 } else { tick as usize % 5 };
+            ticks.extend(std::iter::repeat_n(tick, count));
+            let new = (0..count).map(|_| vec![Cell::Number(tick as u64)]).collect();
+            table.extend(Tick(tick as u64), new).unwrap();
+            table.publish(Tick(0), Tick(tick as u64)).unwrap();
+
+            let file = fs::read(table.path(Tick(0))).unwrap();
+            assert!(file.starts_with(&rows), "a query that has read the footer finds other bytes");
+            // A file ends with its footer, that footer's length, and four magic bytes.
+            let (rest, end) = file.split_last_chunk::<8>().unwrap();
+            let footer_length = u32::from_le_bytes(*end.first_chunk().unwrap()) as usize;
+            rows = rest[..rest.len() - footer_length].to_vec();
+            let read = table.read(Tick(0)).unwrap().map(|row| row.unwrap().get_long(0).unwrap());
+            assert!(read.eq(ticks.iter().copied()));
+            assert!(table.metadata(Tick(0)).unwrap().num_row_groups() < 70);
+        }
     }
 }
