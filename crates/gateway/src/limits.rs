@@ -20,6 +20,10 @@ pub(crate) const MB: u64 = 1_000_000;
 /// Most are cached, and history itself paces those that it must rebuild.
 const OLD_TICKS_PER_S_MIN: u64 = 20_000;
 pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
+/// The units of fuel for the game's words take a quarter of a core at the worst. Further cores add none,
+/// since a gateway has only four threads for such work.
+const WORD_UNITS_PER_CORE_PER_S: u64 = 12_000;
+const WORD_CORES_MAX: u32 = 8;
 /// What a player takes of the link in a tick: an update in a busy world, and the player's actions, which
 /// go to every other witness. A player sends 0.45 actions of 132 bytes.
 pub(crate) const UPDATE_BYTES: u64 = 3_750;
@@ -206,6 +210,11 @@ impl Limits {
     pub(crate) fn stream_credit_bytes(&self) -> u64 {
         let per_s = u64::from(self.player_mb_per_address_per_s) * MB;
         per_s / 2 / u64::from(self.connections_per_address.max(1))
+    }
+
+    /// In all. One address may have half.
+    pub(crate) fn word_units_per_s(&self) -> u64 {
+        WORD_UNITS_PER_CORE_PER_S * u64::from(self.cores.clamp(1, WORD_CORES_MAX))
     }
 
     pub(crate) fn frames(&self) -> Budget {

@@ -95,6 +95,8 @@ pub struct Gateway {
     pub(crate) follower_bytes: Shaper,
     pub(crate) old_ticks: Shaper,
     pub(crate) old_certificates: Shaper,
+    /// In units of fuel.
+    pub(crate) words: Shaper,
     pub(crate) certificates: Certificates,
     pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
@@ -149,6 +151,7 @@ impl Gateway {
                 bounds.follower_bytes_per_s,
                 bounds.follower_bytes_per_address_per_s,
             ),
+            words: Shaper::new(limits.word_units_per_s(), limits.word_units_per_s() / 2),
             certificates: Certificates::default(),
             named: SharedProofs::default(),
             turns: Turns::default(),
@@ -293,8 +296,8 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn shapers(&self) -> [&Shaper; 4] {
-        [&self.messages, &self.follower_bytes, &self.old_ticks, &self.old_certificates]
+    pub(crate) fn shapers(&self) -> [&Shaper; 5] {
+        [&self.messages, &self.follower_bytes, &self.old_ticks, &self.old_certificates, &self.words]
     }
 
     /// Called with each round.

@@ -4,16 +4,18 @@ use crate::{
     Module, imports,
     instance::{Request, Stop},
 };
-use hollowmere_game::{Applied, Call, Context, Json, OUTCOME_BYTES_MAX, Subject, Waiting};
+use hollowmere_game::{Applied, Call, Context, OUTCOME_BYTES_MAX, Subject, Waiting};
 use hollowmere_guest::abi::{Answer, Head, RawCall, RawHint, entry, flag, subject};
-use hollowmere_state::{CallLedger, Discipline, Ending, Entry, Hint, Rules, Spares, fuel};
+use hollowmere_state::{
+    CallLedger, Described, Discipline, Ending, Entry, Hint, OutOfFuel, Rules, Spares, fuel,
+};
 use std::borrow::Cow;
 use zerocopy::FromBytes;
 
 const CHECK_FUEL: u64 = 1024 * fuel::PER_UNIT;
-/// Anyone can make a gateway spend this.
-const DESCRIBE_FUEL: u64 = 256 * fuel::PER_UNIT;
-const DESCRIPTION_BYTES_MAX: usize = 1 << 20;
+const PARSE_FUEL: u64 = 256 * fuel::PER_UNIT;
+/// A module can answer with text that cost it no fuel, and which the engine must then read.
+const DESCRIPTION_BYTES_PER_UNIT: usize = 4 << 10;
 const COMPLAINT_BYTES_MAX: usize = 1024;
 /// For each action. A call for hints has one unit more.
 const HINT_FUEL: u64 = fuel::PER_UNIT / 16;
@@ -31,7 +33,7 @@ impl Module {
     /// See [`hollowmere_game::Game::parse_verb`]. No tick asks this.
     pub fn parse_verb(&self, context: &Context, json: &str) -> Result<Vec<u8>, String> {
         let request = Request::new(entry::PARSE_VERB, context, (0, 0), json.as_bytes());
-        let parsed = self.compiled.call(request, &mut { DESCRIBE_FUEL }, unless_complaint);
+        let parsed = self.compiled.call(request, &mut { PARSE_FUEL }, unless_complaint);
         parsed.map_err(|stop| format!("the game failed to read it: {stop}"))?
     }
 }
@@ -98,7 +100,7 @@ impl Rules for Module {
         }
     }
 
-    fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
+    fn describe(&self, context: &Context, subject: Subject, units: u32) -> Described {
         let (kind, input) = match subject {
             Subject::Verb(bytes) => (subject::VERB, bytes),
             Subject::Outcome(bytes) => (subject::OUTCOME, bytes),
@@ -107,8 +109,15 @@ impl Rules for Module {
             Subject::Page(bytes) => (subject::PAGE, bytes),
         };
         let request = Request::new(entry::DESCRIBE, context, (kind, 0), input);
-        let read = |_, json: &[u8]| serde_json::from_slice(cut(json, DESCRIPTION_BYTES_MAX)).ok();
-        self.compiled.call(request, &mut { DESCRIBE_FUEL }, read).ok()?
+        let read = |_, json: &[u8]| {
+            let fits = json.len() <= units as usize * DESCRIPTION_BYTES_PER_UNIT;
+            fits.then(|| serde_json::from_slice(json).ok()).ok_or(OutOfFuel)
+        };
+        match self.compiled.call(request, &mut (u64::from(units) * fuel::PER_UNIT), read) {
+            Ok(described) => described,
+            Err(Stop::OutOfFuel) => Err(OutOfFuel),
+            Err(_) => Ok(None),
+        }
     }
 
     fn check(&self, context: &Context) -> Result<(), String> {

@@ -1,6 +1,6 @@
 //! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
 
-use crate::{Native, Play, Rulebook, Rules, World, rules::InForce};
+use crate::{DESCRIPTION_UNITS_MAX, Native, Play, Rulebook, Rules, World, rules::InForce};
 use hollowmere_game::{Context, Entity, Game, Json, Subject};
 use hollowmere_governance::amendment::Schedule;
 use hollowmere_protocol::{
@@ -9,12 +9,15 @@ use hollowmere_protocol::{
     recovery::{Guard, RecoveryVerb},
 };
 use serde_json::json;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// What the game does not describe, or panics on, is shown in hex.
 #[derive(Clone, Copy)]
 pub struct Describer<'a> {
     rules: Option<InForce<'a>>,
     context: Context<'a>,
+    /// The units of fuel for each call, if not the most, and whether one has run out.
+    allowance: Option<(u32, &'a AtomicBool)>,
 }
 
 impl<'a> Describer<'a> {
@@ -27,7 +30,7 @@ impl<'a> Describer<'a> {
         let tick = world.scenes.tick;
         let version = Schedule::of(world, founding).version_at(tick);
         let rules = rulebook.and_then(|it| Some(it.into().at(world, tick, founding).ok()?.rules));
-        Self { rules, context: founding.context(version, tick) }
+        Self { rules, context: founding.context(version, tick), allowance: None }
     }
 
     /// By the newest rules that this build has, for a client, which holds no state. Another game's bytes stay in hex.
@@ -36,17 +39,25 @@ impl<'a> Describer<'a> {
         Self {
             rules: (game.name() == founding.game).then_some(InForce::Native(Native(game))),
             context,
+            allowance: None,
         }
     }
 
     /// By rules that a client has fetched.
     pub fn by(rules: &'a dyn Rules, context: Context<'a>) -> Self {
-        Self { rules: Some(InForce::Loaded(rules)), context }
+        Self { rules: Some(InForce::Loaded(rules)), context, allowance: None }
     }
 
     /// By the rules that play a tick.
     pub(crate) fn of(Play { rules, context, .. }: Play<'a>) -> Self {
-        Self { rules: Some(rules), context }
+        Self { rules: Some(rules), context, allowance: None }
+    }
+
+    /// Gives each call of the rules so many units of fuel, and tells whether one ran out. See [`crate::Wording`].
+    pub fn within<T>(self, units: u32, describe: impl FnOnce(Describer) -> T) -> (T, bool) {
+        let ran_out = AtomicBool::new(false);
+        let described = describe(Describer { allowance: Some((units, &ran_out)), ..self });
+        (described, ran_out.into_inner())
     }
 
     pub fn verb(&self, verb: &[u8]) -> Json {
@@ -97,7 +108,13 @@ impl<'a> Describer<'a> {
     }
 
     fn describe(&self, subject: Subject, bytes: &[u8]) -> Json {
-        let described = self.rules.and_then(|rules| rules.describe(&self.context, subject));
-        described.unwrap_or_else(|| hex::encode(bytes).into())
+        let (units, ran_out) = self.allowance.unzip();
+        let units = units.unwrap_or(DESCRIPTION_UNITS_MAX);
+        let described =
+            self.rules.map_or(Ok(None), |it| it.describe(&self.context, subject, units));
+        if let (Err(_), Some(ran_out)) = (&described, ran_out) {
+            ran_out.store(true, Relaxed);
+        }
+        described.ok().flatten().unwrap_or_else(|| hex::encode(bytes).into())
     }
 }

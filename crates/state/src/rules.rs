@@ -34,8 +34,8 @@ pub trait Rules: Debug + Sync {
     /// the rules may cost more than a hint.
     fn hint(&self, context: &Context, calls: &[Call], hints: &mut [Hint]);
 
-    /// `None` also if the call fails.
-    fn describe(&self, context: &Context, subject: Subject) -> Option<Json>;
+    /// [Metered](Discipline::Metered) rules use so many [units](crate::fuel::PER_UNIT) of fuel at most.
+    fn describe(&self, context: &Context, subject: Subject, units: u32) -> Described;
 
     /// Says what is wrong with a world's parameters.
     fn check(&self, context: &Context) -> Result<(), String>;
@@ -44,6 +44,12 @@ pub trait Rules: Debug + Sync {
 
     fn migrates(&self, version: u32) -> bool;
 }
+
+/// `None` also if the call fails in another way.
+pub type Described = Result<Option<Json>, OutOfFuel>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfFuel;
 
 /// To which budgets a version of the rules is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

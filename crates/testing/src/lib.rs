@@ -4,6 +4,7 @@
 mod committee;
 mod disk;
 mod fickle;
+mod looping;
 mod memory;
 mod mob;
 #[cfg(feature = "net")]
@@ -17,6 +18,7 @@ pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
 pub use fickle::{Draw, Fickle};
 pub use hollowmere_solo::TestWorld;
+pub use looping::Looping;
 pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;

@@ -1,11 +1,12 @@
 //! Looking back: a tick's actions with their proof, and the index's hints of where to look.
 
 use super::{
-    Problem, json,
+    Problem, json, json_response,
     routes::{Answer, Parts, Problems, Shared, in_tree},
+    words::Words,
 };
 use crate::{Gateway, limits::REQUEST_MESSAGES, occupancy::Visitor};
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, response::Response};
 use hollowmere_index::Index;
 use hollowmere_protocol::{ActionId, ActionsProof, EntityId, Tick, api::Reason, encode};
 
@@ -26,7 +27,7 @@ pub(super) async fn actions(
     State(gateway): Shared,
     Extension(visitor): Extension<Visitor>,
     parts: Parts<(Tick, EntityId, EntityId)>,
-) -> Answer<json::Actions> {
+) -> Result<Response, Problem> {
     let (tick, from, through) = parts?.0;
     if from > in_tree(through)? {
         return Err(Problem::not_found("the range ends before it begins"));
@@ -36,13 +37,17 @@ pub(super) async fn actions(
     let past = gateway.read_past(&visitor, tick).await.ok_or_else(Problem::no_history)?;
     let page =
         ActionsProof::new(&past.certified.header, (&past.receipts, &past.verbs), from, through);
-    let (page, describer) = (page.ok_or_else(Problem::no_history)?, gateway.describer()?);
-    Ok(Json(json::Actions {
-        certificate: past.certified.certificate().clone(),
-        through: page.through,
-        actions: page.actions.iter().map(|it| json::AppliedAction::new(describer, it)).collect(),
-        proof: encode(&page),
-    }))
+    let page = page.ok_or_else(Problem::no_history)?;
+    let (certificate, through) = (past.certified.certificate().clone(), page.through);
+    drop(past);
+    let proof = encode(&page);
+    let _held = visitor.hold(2 * proof.len() as u64, &[]);
+    let words = Words::of_each(page.actions.len(), move |describer, at| {
+        json::AppliedAction::new(describer, &page.actions[at])
+    });
+    let words = Words { calls_each: 2, ..words };
+    let answer = move |actions| json::Actions { certificate, through, actions, proof };
+    Ok(json_response(gateway.answer_in_words(&visitor, words, answer).await?))
 }
 
 /// What this node's index covers, and who else keeps one

@@ -1,6 +1,6 @@
 //! One handler for each route. The OpenAPI description is made from them.
 
-use super::{Problem, explorer, json, scenes::scene_for};
+use super::{Problem, explorer, json, json_response, scenes::scene_for, words::Words};
 use crate::{Gateway, SavedTick, occupancy::Visitor};
 use axum::{
     Extension, Json,
@@ -189,15 +189,16 @@ async fn receipts(
     State(gateway): Shared,
     Extension(visitor): Extension<Visitor>,
     parts: Parts<(Tick, EntityId)>,
-) -> Answer<json::Receipts> {
+) -> Result<Response, Problem> {
     let (tick, citizen) = parts?.0;
     let (certified, proof) = gateway.receipts(tick, in_tree(citizen)?, &visitor).await?;
-    let describer = gateway.describer()?;
-    Ok(Json(json::Receipts {
-        certificate: certified.certificate().clone(),
-        receipts: proof.receipts.iter().map(|it| json::Receipt::new(describer, it)).collect(),
-        proof: encode(&proof),
-    }))
+    let (certificate, bytes) = (certified.certificate().clone(), encode(&proof));
+    let _held = visitor.hold(2 * bytes.len() as u64, &[]);
+    let words = Words::of_each(proof.receipts.len(), move |describer, at| {
+        json::Receipt::new(describer, &proof.receipts[at])
+    });
+    let answer = |receipts| json::Receipts { certificate, receipts, proof: bytes };
+    Ok(json_response(gateway.answer_in_words(&visitor, words, answer).await?))
 }
 
 /// Submit a signed action
@@ -235,7 +236,7 @@ async fn fate(
     State(gateway): Shared,
     Extension(visitor): Extension<Visitor>,
     parts: Parts<String>,
-) -> Answer<json::Fate> {
+) -> Result<Response, Problem> {
     let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
     // Here it would be proved to have expired, though it may have applied in its own world.
@@ -243,8 +244,14 @@ async fn fate(
         return Err(Problem::not_found("the action is for another world"));
     }
     let citizen = in_tree(action.citizen)?;
-    let (describer, mut ticks) = (gateway.describer()?, Vec::new());
-    let mut next = FateProof::first_tick(&action);
+    gateway.newest_held()?;
+    let (mut ticks, mut next) = (Vec::new(), FateProof::first_tick(&action));
+    let tell = async |fate: Option<Fate>, proof: Vec<u8>| {
+        let (action, _held) = (action.clone(), visitor.hold(proof.len() as u64, &[]));
+        let answer =
+            move |it: Describer| json::Fate::new(it, &action, fate.as_ref(), proof.clone());
+        Ok(json_response(gateway.answer_in_a_word(&visitor, answer).await?))
+    };
     // To say that it is pending is to speak of the present.
     for needs_present in [false, true] {
         if needs_present {
@@ -264,33 +271,45 @@ async fn fate(
             next = certified.tick().next();
             let Some(fate) = fate else { continue };
             let proof = encode(&FateProof { certificate: certified.certificate().clone(), ticks });
-            return Ok(Json(json::Fate::new(describer, &action, Some(&fate), proof)));
+            drop((reads, _held));
+            return tell(Some(fate), proof).await;
         }
     }
-    Ok(Json(json::Fate::new(describer, &action, None, Vec::new())))
+    tell(None, Vec::new()).await
 }
 
 /// An entity, or that its id is vacant
 #[utoipa::path(get, path = "/v1/entities/{id}", params(("id" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Entity), Problems))]
-async fn entity(State(gateway): Shared, parts: Parts<EntityId>) -> Answer<json::Entity> {
+async fn entity(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<EntityId>,
+) -> Result<Response, Problem> {
     let (id, saved) = (in_tree(parts?.0)?, gateway.newest().await?);
-    let (describer, proof) = (gateway.describer()?, saved.world.prove_entity(id));
-    Ok(Json(json::Entity {
-        certificate: saved.certified.certificate().clone(),
+    let (proof, page_count) = (saved.world.prove_entity(id), saved.world.page_hashes(id).len());
+    let certificate = saved.certified.certificate().clone();
+    drop(saved);
+    let answer = move |describer: Describer| json::Entity {
+        certificate: certificate.clone(),
         id,
         record: describer.entity(&proof.record),
         account: describer.account(&proof.record),
-        page_count: saved.world.page_hashes(id).len(),
+        page_count,
         proof: encode(&proof),
-    }))
+    };
+    Ok(json_response(gateway.answer_in_a_word(&visitor, answer).await?))
 }
 
 /// One of an entity's pages
 #[utoipa::path(get, path = "/v1/entities/{id}/pages/{number}",
     params(("id" = u32, Path, example = 0), ("number" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Page), Problems))]
-async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<json::Page> {
+async fn page(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(EntityId, u32)>,
+) -> Result<Response, Problem> {
     let ((id, number), saved) = (parts?.0, gateway.newest().await?);
     let (id, world) = (in_tree(id)?, saved.world.clone());
     let read = tokio::task::spawn_blocking(move || world.page(id, number).ok()).await;
@@ -298,13 +317,18 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
     let page = read.ok().flatten().ok_or_else(damaged)?;
     let page = page.ok_or_else(|| Problem::not_found("the entity has no such page"))?;
     let (entity, hashes) = (saved.world.prove_entity(id), saved.world.page_hashes(id));
-    Ok(Json(json::Page {
-        certificate: saved.certified.certificate().clone(),
+    let certificate = saved.certified.certificate().clone();
+    drop(saved);
+    let proof = PageProof { entity, hashes, page: page.into() };
+    let _held = visitor.hold(borsh::object_length(&proof).unwrap_or(0) as u64, &[]);
+    let answer = move |describer: Describer| json::Page {
+        certificate: certificate.clone(),
         id,
         number,
-        page: gateway.describer()?.page(&page),
-        proof: encode(&PageProof { entity, hashes, page: page.into() }),
-    }))
+        page: describer.page(&proof.page),
+        proof: encode(&proof),
+    };
+    Ok(json_response(gateway.answer_in_a_word(&visitor, answer).await?))
 }
 
 /// All that is visible in an area
@@ -379,10 +403,6 @@ impl Gateway {
         } else {
             Err(Problem::not_found("this tick is not certified yet"))
         }
-    }
-
-    pub(super) fn describer(&self) -> Result<Describer<'_>, Reason> {
-        Ok(Describer::new(self.config.game, self.founding(), &self.newest_held()?.world))
     }
 
     /// From memory if it can. A tick from history counts against the visitor's limit.

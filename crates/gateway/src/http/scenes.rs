@@ -1,16 +1,17 @@
 //! A scene as JSON. A crowd takes as long to write as hundreds of other answers, so it is written once
-//! for all who ask in one tick, and on a thread that serves no stream.
+//! for all who ask in one tick.
 
-use super::{Problem, json, json_bytes, json_response};
-use crate::{Gateway, limits::REQUEST_MESSAGES, occupancy::Visitor};
+use super::{
+    Problem, json, json_response,
+    words::{Words, aside},
+};
+use crate::{Gateway, limits::REQUEST_MESSAGES, occupancy::Visitor, turns::Turns};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hollowmere_protocol::{Area, CROWD_MAX, EntityId, SceneProof, Tick, api::Reason, encode};
-use hollowmere_state::Describer;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
-use tokio::task::spawn_blocking;
 
 /// A scene costs one more request for each so many bytes, and one that is shorter is no crowd.
 const BYTES_PER_REQUEST: usize = 8 << 10;
@@ -18,23 +19,26 @@ const BYTES_PER_REQUEST: usize = 8 << 10;
 const KEPT_MAX: usize = 8;
 
 type View = (Tick, Area, EntityId);
-/// `None` if the witness is no longer ready.
-type Writing = Shared<BoxFuture<'static, Option<Bytes>>>;
+type Writing = Shared<BoxFuture<'static, Result<Bytes, Reason>>>;
 
-/// The crowds that were last asked for, oldest first.
 #[derive(Default)]
-pub(crate) struct WrittenScenes(Mutex<VecDeque<(View, Writing)>>);
+pub(crate) struct WrittenScenes {
+    /// The crowds that were last asked for, oldest first.
+    kept: Mutex<VecDeque<(View, Writing)>>,
+    /// A scene is in memory while its words are paid for.
+    turns: Turns,
+}
 
 impl WrittenScenes {
-    fn get(&self, view: View, write: impl FnOnce() -> Option<Bytes> + Send + 'static) -> Writing {
-        let mut kept = self.0.lock();
+    fn get(&self, view: View, write: BoxFuture<'static, Result<Bytes, Reason>>) -> Writing {
+        let mut kept = self.kept.lock();
         if let Some((_, writing)) = kept.iter().find(|(other, _)| *other == view) {
             return writing.clone();
         }
         if kept.len() == KEPT_MAX {
             kept.pop_front();
         }
-        let writing = spawn_blocking(write).map(|written| written.ok()?).boxed().shared();
+        let writing = write.shared();
         kept.push_back((view, writing.clone()));
         writing
     }
@@ -49,25 +53,40 @@ pub(super) async fn scene_for(
     // Nothing is held during the wait.
     let length = gateway.newest().await?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
     gateway.messages.pay(visitor, (length / BYTES_PER_REQUEST) as u64 * REQUEST_MESSAGES).await;
+    let writing = write(gateway.clone(), visitor.clone(), area, viewer);
     if length < BYTES_PER_REQUEST {
-        return Ok(json_response(write(gateway, area, viewer)?));
+        return Ok(json_response(writing.await?));
     }
-    let (view, writer) = ((gateway.newest_held()?.certified.tick(), area, viewer), gateway.clone());
-    let writing = gateway.written_scenes.get(view, move || write(&writer, area, viewer).ok());
-    Ok(json_response(writing.await.ok_or(Reason::NotReady)?))
+    let view = (gateway.newest_held()?.certified.tick(), area, viewer);
+    Ok(json_response(gateway.written_scenes.get(view, writing.boxed()).await?))
 }
 
-/// Takes the newest tick only now, so that no request keeps an old world alive while it waits.
-fn write(gateway: &Gateway, area: Area, viewer: EntityId) -> Result<Bytes, Reason> {
+/// Takes the newest tick only in its turn, so that no request keeps an old world alive while it waits.
+async fn write(
+    gateway: Arc<Gateway>,
+    visitor: Visitor,
+    area: Area,
+    viewer: EntityId,
+) -> Result<Bytes, Reason> {
+    let _turn = gateway.written_scenes.turns.take(visitor.sender.origin).await;
     let saved = gateway.newest_held()?;
-    let describer = Describer::new(gateway.config.game, gateway.founding(), &saved.world);
-    let scene = saved.world.scene(area);
-    let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
-    Ok(json_bytes(&json::Scene {
-        certificate: saved.certified.certificate().clone(),
-        citizens: scene.citizen_count(),
-        thinning: proof.thinning,
-        sights: proof.scene.changes().map(|it| json::Sight::new(describer, it)).collect(),
-        proof: encode(&proof),
-    }))
+    let read = move || {
+        let scene = saved.world.scene(area);
+        let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
+        let sights = Vec::from_iter(proof.scene.changes().map(|(key, it)| (key, it.to_vec())));
+        let answer = json::Scene {
+            certificate: saved.certified.certificate().clone(),
+            citizens: scene.citizen_count(),
+            thinning: proof.thinning,
+            sights: Vec::new(),
+            proof: encode(&proof),
+        };
+        (answer, sights)
+    };
+    let (answer, sights) = aside(read).await?;
+    let _held = visitor.hold(2 * answer.proof.len() as u64, &[]);
+    let words = Words::of_each(sights.len(), move |describer, at| {
+        json::Sight::new(describer, (sights[at].0, &sights[at].1))
+    });
+    gateway.answer_in_words(&visitor, words, move |sights| json::Scene { sights, ..answer }).await
 }

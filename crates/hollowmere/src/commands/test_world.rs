@@ -12,7 +12,7 @@ use hollowmere_kit::{Fault, Request};
 use hollowmere_sandbox::Module;
 use hollowmere_solo::TestWorld;
 use hollowmere_state::{
-    CallLedger, Discipline, Ending, Entry, Hint, Loader, Rulebook, Rules, World, fuel,
+    CallLedger, Described, Discipline, Ending, Entry, Hint, Loader, Rulebook, Rules, World, fuel,
 };
 use serde_json::json;
 
@@ -114,8 +114,8 @@ impl Rules for Gauged {
         self.module.hint(context, calls, hints);
     }
 
-    fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
-        self.module.describe(context, subject)
+    fn describe(&self, context: &Context, subject: Subject, units: u32) -> Described {
+        self.module.describe(context, subject, units)
     }
 
     fn check(&self, context: &Context) -> Result<(), String> {

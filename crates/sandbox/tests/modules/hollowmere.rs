@@ -72,7 +72,7 @@ fn a_mob_gets_the_same_hashes_hints_and_descriptions_from_both() {
         (Story::new(NATIVE, context, 1), Story::new(thrifty(), context, 3));
     let both = [NATIVE as &dyn Rules, *MODULE];
     let assert_described_alike = |subject: Subject| {
-        let [native, boxed] = both.map(|rules| rules.describe(&context, subject));
+        let [native, boxed] = both.map(|rules| rules.describe(&context, subject, 256).unwrap());
         assert_eq!(native, boxed, "{subject:?}");
         usize::from(native.is_some())
     };

@@ -16,7 +16,7 @@ use hollowmere_protocol::{
     keys::SecretKey,
 };
 use hollowmere_sandbox::Module;
-use hollowmere_state::{Ending, Executed, Rules, fuel::PER_UNIT};
+use hollowmere_state::{Ending, Executed, OutOfFuel, Rules, fuel::PER_UNIT};
 use hollowmere_testing::{Deed, replica};
 use std::{
     collections::BTreeSet,
@@ -205,7 +205,7 @@ fn a_loop_in_a_question_costs_only_its_answer() {
     let check = |params| HOSTILE.check(&Context { params, ..Context::new(world) });
     assert_eq!(check("wrong"), Err("those are wrong".into()));
     assert!(check("spin").unwrap_err().contains("ran out of fuel"));
-    assert_eq!(HOSTILE.describe(&Context::new(world), Subject::Verb(&[0])), None);
+    assert_eq!(HOSTILE.describe(&Context::new(world), Subject::Verb(&[0]), 256), Err(OutOfFuel));
     assert_eq!(check(""), Ok(()));
 }
 

@@ -1,12 +1,12 @@
 //! A world in memory under any rules, and modules to play it with.
 
-use hollowmere_game::{Call, Context, Json, Subject, WorldParams};
+use hollowmere_game::{Call, Context, Subject, WorldParams};
 use hollowmere_protocol::{FoundingRecord, Header, Inputs, account::Account};
 use hollowmere_rules::Verb;
 use hollowmere_sandbox::Module;
 use hollowmere_state::{
-    CallLedger, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader, Rulebook,
-    Rules, Threads, World,
+    CallLedger, Described, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader,
+    Rulebook, Rules, Threads, World,
 };
 use hollowmere_testing::{Deed, TestCommittee, replica};
 use std::{fmt, sync::Arc};
@@ -87,8 +87,8 @@ impl Rules for Observed {
         self.module.hint(context, calls, hints);
     }
 
-    fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
-        self.module.describe(context, subject)
+    fn describe(&self, context: &Context, subject: Subject, units: u32) -> Described {
+        self.module.describe(context, subject, units)
     }
 
     fn check(&self, context: &Context) -> Result<(), String> {

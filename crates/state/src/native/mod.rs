@@ -16,8 +16,8 @@ pub use instability::{Instability, UnstableAction, UnstableField, Writes};
 pub use panics::is_panic_of_rules;
 pub use running::RunningCall;
 
-use crate::{CallLedger, Discipline, Ending, Entry, Hint, Rules, fault::Occasion};
-use hollowmere_game::{Applied, Call, Context, Game, Json, Subject};
+use crate::{CallLedger, Described, Discipline, Ending, Entry, Hint, Rules, fault::Occasion};
+use hollowmere_game::{Applied, Call, Context, Game, Subject};
 use ledger::Unwinding;
 use panics::in_rules;
 use running::Running;
@@ -79,8 +79,8 @@ impl Rules for Native<'_> {
         }
     }
 
-    fn describe(&self, context: &Context, subject: Subject) -> Option<Json> {
-        in_rules(|| self.0.describe(context, subject)).ok()?
+    fn describe(&self, context: &Context, subject: Subject, _: u32) -> Described {
+        Ok(in_rules(|| self.0.describe(context, subject)).ok().flatten())
     }
 
     fn check(&self, context: &Context) -> Result<(), String> {

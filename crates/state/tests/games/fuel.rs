@@ -1,15 +1,15 @@
 //! How metered rules share a tick's fuel, shown with rules that burn as much as they are told.
 
 use super::Story;
-use hollowmere_game::{Applied, Call, Context, Entity, Json, Subject, WorldParams};
+use hollowmere_game::{Applied, Call, Context, Entity, Subject, WorldParams};
 use hollowmere_protocol::{
     FoundingRecord,
     account::{Account, AccountOutcome, AccountVerb},
     keys::SecretKey,
 };
 use hollowmere_state::{
-    CallLedger, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader, Rulebook,
-    Rules, Threads, World, fuel::PER_UNIT,
+    CallLedger, Described, Discipline, Ending, Entry, Execute, Executed, Executor, Hint, Loader,
+    Rulebook, Rules, Threads, World, fuel::PER_UNIT,
 };
 use hollowmere_testing::{Deed, TestCommittee, replica};
 use std::sync::{
@@ -104,8 +104,8 @@ impl Rules for Burner {
         hints.fill(Hint::default());
     }
 
-    fn describe(&self, _: &Context, _: Subject) -> Option<Json> {
-        None
+    fn describe(&self, _: &Context, _: Subject, _: u32) -> Described {
+        Ok(None)
     }
 
     fn check(&self, _: &Context) -> Result<(), String> {

@@ -2,13 +2,13 @@
 
 use super::Story;
 use hollowmere_game::{
-    Applied, Call, Context, Entity, EntityId, Game, Json, Ledger, Subject, WorldParams,
+    Applied, Call, Context, Entity, EntityId, Game, Ledger, Subject, WorldParams,
 };
 use hollowmere_governance::amendment::{Amendment, voter_id};
 use hollowmere_protocol::{Inputs, Tick, account::AccountOutcome, keys::SecretKey};
 use hollowmere_state::{
-    CallLedger, Describer, Discipline, Ending, Entry, Execute, ExecuteError, Executor, Hint,
-    Loader, Native, Rulebook, Rules, Threads, World,
+    CallLedger, Described, Describer, Discipline, Ending, Entry, Execute, ExecuteError, Executor,
+    Hint, Loader, Native, Rulebook, Rules, Threads, World,
 };
 use hollowmere_testing::{Deed, replica};
 
@@ -73,8 +73,8 @@ impl Rules for Module {
 
     fn hint(&self, _: &Context, _: &[Call], _: &mut [Hint]) {}
 
-    fn describe(&self, _: &Context, _: Subject) -> Option<Json> {
-        Some("by the module".into())
+    fn describe(&self, _: &Context, _: Subject, _: u32) -> Described {
+        Ok(Some("by the module".into()))
     }
 
     fn check(&self, _: &Context) -> Result<(), String> {

@@ -14,7 +14,7 @@ use crate::files::read_text;
 use anyhow::{Context, bail, ensure};
 use hollowmere_game::Json;
 use hollowmere_protocol::{Action, Entity, EntityId, Founding, Header, Inputs, Tick, area_of};
-use hollowmere_state::{Describer, Executed, Rulebook, World};
+use hollowmere_state::{Describer, Executed, Rulebook, Wording, World};
 use parquet::record::RowAccessor;
 use rayon::prelude::*;
 use std::{
@@ -22,7 +22,7 @@ use std::{
     fs::{self, File},
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Once},
 };
 use table::{Cell, End, Table};
 
@@ -80,6 +80,7 @@ pub struct Export {
     row_count: usize,
     /// A write has failed, so those files may hold a part of a tick.
     is_broken: bool,
+    hex_warning: Once,
 }
 
 impl Export {
@@ -140,6 +141,7 @@ impl Export {
             next,
             row_count: 0,
             is_broken: false,
+            hex_warning: Once::new(),
         })
     }
 
@@ -259,7 +261,7 @@ impl Export {
     fn add_actions(&mut self, inputs: &Inputs, executed: &Executed) -> anyhow::Result<()> {
         let describer = Describer::new(Some(self.rulebook), &self.founding, &executed.world);
         let start = self.row_start();
-        let row = |action: &Action| {
+        let row = |describer: Describer, action: &Action| {
             let id = action.id();
             let receipt = executed.receipts.of(action.citizen).iter().find(|it| it.action == id)?;
             let cells = [
@@ -274,7 +276,7 @@ impl Export {
             ];
             Some(row(start, cells))
         };
-        let rows: Vec<_> = inputs.par_iter().filter_map(row).collect();
+        let rows = self.rows(describer, inputs, row);
         self.row_count += rows.len();
         self.actions.extend(self.next, rows)
     }
@@ -282,7 +284,7 @@ impl Export {
     fn add_entities(&mut self, world: &World, ids: &[EntityId]) -> anyhow::Result<()> {
         let describer = Describer::new(Some(self.rulebook), &self.founding, world);
         let (start, is_first) = (self.row_start(), self.next == Tick(0));
-        let row = |&id: &EntityId| {
+        let row = |describer: Describer, &id: &EntityId| {
             let record = world.record(id).unwrap_or_default();
             let area = area_of(&record);
             let bytes =
@@ -296,10 +298,38 @@ impl Export {
             ];
             (bytes.is_some() || !is_first).then(|| row(start, cells))
         };
-        let games_ids = ids.par_iter().filter(|&&id| id < hollowmere_game::IDS_MAX);
-        let rows: Vec<_> = games_ids.filter_map(row).collect();
+        let games_ids = ids.iter().copied().filter(|&id| id < hollowmere_game::IDS_MAX);
+        let rows = self.rows(describer, &Vec::from_iter(games_ids), row);
         self.row_count += rows.len();
         self.entities.extend(self.next, rows)
+    }
+
+    fn rows<T: Sync>(
+        &self,
+        describer: Describer,
+        things: &[T],
+        row: impl Fn(Describer, &T) -> Option<Vec<Cell>> + Sync,
+    ) -> Vec<Vec<Cell>> {
+        let mut rows = Vec::from_iter(things.iter().map(|_| (None, false)));
+        let mut wording = Wording::new(things.len(), Wording::ENTITY_UNITS);
+        while let Some((places, units)) = wording.next_try(usize::MAX) {
+            let tried =
+                places.par_iter().map(|&at| describer.within(units, |it| row(it, &things[at])));
+            for (&at, tried) in places.iter().zip(tried.collect::<Vec<_>>()) {
+                wording.handle_ran_out(tried.1.then_some(at));
+                rows[at] = tried;
+            }
+        }
+        if rows.iter().any(|(_, ran_out)| *ran_out) {
+            self.hex_warning.call_once(|| {
+                eprintln!(
+                    "The game's `describe` runs out of fuel in tick {}. Such rows are in hex, and so may \
+                     be others of their tick that need much fuel.",
+                    self.next
+                )
+            });
+        }
+        rows.into_iter().filter_map(|(row, _)| row).collect()
     }
 
     fn row<const N: usize>(&self, cells: [Cell; N]) -> Vec<Cell> {
@@ -391,4 +421,22 @@ fn extent(ticks: &Table, firsts: &[Tick]) -> anyhow::Result<(Tick, Vec<Gap>)> {
         next = first.saturating_add(count.cast_unsigned());
     }
     Ok((next, gaps))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_testing::{Looping, Town, first_world};
+
+    #[test]
+    fn a_loop_in_describe_costs_each_row_only_a_little_fuel() {
+        let (params, folder) = (Town::params(200, 0), tempfile::tempdir().unwrap());
+        let (town, (rules, rulebook)) =
+            (Town::new(4, &params, first_world(&params)), Looping::leak());
+        let mut export = Export::open(folder.path(), &town.committee.founding, rulebook).unwrap();
+        export.begin(&town.world, &town.header).unwrap();
+        export.finish().unwrap();
+        let rows = export.entities.read(Tick(0)).unwrap().count() as u64;
+        assert!(rows > 1000 && rules.used_units() < 10 * rows, "{} units", rules.used_units());
+    }
 }
