@@ -1,13 +1,14 @@
 //! One call of a compiled module, in an instance that is as good as new.
 
 use crate::{
-    cards::Image,
+    cards::{self, Image},
     imports::{self, Host},
     rewrite, stack,
-    validate::Valid,
+    validate::{PAGE_BYTES, PAGES_MAX, Valid},
 };
 use hollowmere_guest::abi::{Answer, Head, INLINE_BYTES_MAX};
-use std::cell::Cell;
+use rustix::process::{Resource, getrlimit};
+use std::{cell::Cell, sync::LazyLock};
 use thread_local::ThreadLocal;
 use wasmtime::{
     Config, Engine, Global, Inlining, InstancePre, Memory, Store, Trap, TypedFunc, error::Context,
@@ -87,6 +88,10 @@ struct Instance {
     fuel: Global,
 }
 
+/// Read once, since code is [copied](crate::shared::copy_to) between engines.
+static IS_ADDRESS_SPACE_LIMITED: LazyLock<bool> =
+    LazyLock::new(|| getrlimit(Resource::As).current.is_some());
+
 fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
     let mut config = Config::new();
     config.cranelift_nan_canonicalization(true).max_wasm_stack(stack_bytes);
@@ -95,6 +100,12 @@ fn engine(stack_bytes: usize) -> wasmtime::Result<Engine> {
     config.wasm_backtrace_max_frames(None).memory_may_move(false).table_lazy_init(false);
     // A shared first memory is a file, which a limit on files would refuse. Instances are few and kept anyway.
     config.memory_init_cow(false);
+    // The fastest code checks no address, and needs 8 GiB of address space for each instance. Under a limit
+    // an instance gets about 1 MiB, and moves once if it grows. Both kinds trap alike.
+    if *IS_ADDRESS_SPACE_LIMITED {
+        config.memory_reservation(cards::PAGES * PAGE_BYTES).memory_guard_size(PAGE_BYTES);
+        config.memory_may_move(true).memory_reservation_for_growth(PAGES_MAX * PAGE_BYTES);
+    }
     // No call is asynchronous, but Wasmtime compares the two sizes anyway.
     Engine::new(config.async_stack_size(stack::of_thread(stack_bytes)))
 }

@@ -376,18 +376,27 @@ fn a_bulk_write_that_takes_the_last_fuel_is_the_last_thing_that_a_call_does() {
     }
 }
 
-/// journal/bugs/limit-on-address-space.md
+/// Runs these tests again in a process whose limit is what two instances would take without one.
 #[test]
-#[should_panic(expected = "GiB of address space")]
-fn known_issue_eight_threads_run_a_module_within_32_gib_of_address_space() {
-    let (module, all) = (load(&handmade("", "")), std::sync::Barrier::new(8));
+fn modules_run_alike_under_a_limit_on_address_space() {
+    let mut limited = std::process::Command::new("prlimit");
+    limited.arg(format!("--as={}", 16u64 << 30)).arg(std::env::current_exe().unwrap());
+    limited.args(["hostile::", "random::", "--test-threads=2", "--skip=under_a_limit"]);
+    let output = limited.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains("many_threads_run_a_module"), "{said}");
+}
+
+#[test]
+fn many_threads_run_a_module_at_once() {
+    let (module, all) = (load(&handmade("", "")), std::sync::RwLock::new(()));
     std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| (apply(module, 0), all.wait()));
+        let _running = all.write();
+        for _ in 0..32 {
+            let (done, has_run) = std::sync::mpsc::channel();
+            let all = &all;
+            scope.spawn(move || (done.send(apply(module, 0).1), drop(all.read())));
+            has_run.recv().expect("a thread failed to run the module");
         }
     });
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let size = status.split_once("VmSize:").unwrap().1.split_whitespace().next().unwrap();
-    let gib = size.parse::<u64>().unwrap() >> 20;
-    assert!(gib <= 32, "they hold {gib} GiB of address space");
 }
