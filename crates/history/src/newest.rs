@@ -119,6 +119,11 @@ impl History {
         }
     }
 
+    /// Whether a hand-over of this tick would outlast the tick's record, if the log were lost now.
+    pub fn awaits_its_record(&self, tick: Tick) -> bool {
+        self.shared.awaits_its_record(tick)
+    }
+
     /// Makes the archive's [newest record](Newest::record) the newest tick, unless the log has a later one.
     pub async fn reach_into_archive(&self, record: &Certified) {
         let logged = self.newest_logged();

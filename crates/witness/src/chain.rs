@@ -4,17 +4,20 @@
 //! lost its disk cannot even verify the newest certificates, so it asks.
 //!
 //! Neither a state nor history can be verified without the chain, and either folder may be lost
-//! alone. So each has its own copy.
+//! alone. So each has its own copy. The state folder's [waits](due_in_state) for the archive.
 
 use bytes::Bytes;
 use commonware_runtime::Error;
+use hollowmere_history::History;
 use hollowmere_host::{
     Runtime, blocking,
     files::{Folder, Partition},
     time, watch,
 };
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Tick, decode, encode};
+use hollowmere_protocol::{
+    Committee, Epoch, Founding, Handover, HandoverError, SeatChange, Tick, decode, encode,
+};
 use hollowmere_state::{Disk, unreadable_prefix};
 use std::{io, sync::Arc, time::Duration};
 
@@ -48,10 +51,33 @@ fn read(disk: &dyn Disk) -> io::Result<io::Result<Vec<u8>>> {
     Ok(disk.read(FILE, 0, &mut bytes).map(|()| bytes))
 }
 
-/// Returns the last epoch that it wrote.
-pub(crate) fn save(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
-    let old = read(disk)?.inspect(|bytes| _ = learn(founding, bytes));
-    let chain = founding.committees.handovers_after(Epoch(0));
+/// The epoch up to which the state folder is to have the chain, which it has up to `saved`.
+///
+/// A hand-over there binds a reopening to its tick, so it waits while that tick would be lost with the log. No state
+/// needs it before its seats begin. An archive that is down ends the wait after half of the notice, by which time a
+/// checkpoint has passed that tick.
+pub(crate) fn due_in_state(
+    founding: &Founding,
+    history: &History,
+    (saved, certified): (Epoch, Tick),
+) -> Epoch {
+    let soon = founding.committees.at(certified + SeatChange::NOTICE_TICKS / 2).epoch();
+    let is_due = |it: &Committee| {
+        let tick = it.handover().map(|handover| handover.certificate.header.tick);
+        it.epoch() <= soon || !tick.is_some_and(|tick| history.awaits_its_record(tick))
+    };
+    let mut due = saved;
+    while founding.committees.of(due.next()).is_some_and(|it| is_due(it)) {
+        due = due.next();
+    }
+    due
+}
+
+/// Returns the last epoch that it wrote, which is `due` unless the file had a later one.
+pub(crate) fn save(disk: &dyn Disk, founding: &Founding, mut due: Epoch) -> io::Result<Epoch> {
+    let old = read(disk)?.inspect(|bytes| due = due.max(learn(founding, bytes)));
+    let mut chain = founding.committees.handovers_after(Epoch(0));
+    chain.truncate(due.0 as usize);
     let new = encode(&chain);
     // A file that cannot be read, or only up to some damage, may reach further than what is known.
     if !old.is_ok_and(|old| old.len() <= new.len()) {
@@ -196,11 +222,11 @@ mod tests {
     #[test]
     fn a_damaged_chain_is_not_replaced_by_a_shorter_one() {
         let (founding, disk) = (with_two_handovers(), MemoryDisk::default());
-        save(&disk, &founding).unwrap();
+        save(&disk, &founding, Epoch(2)).unwrap();
         disk.write(FILE, 0, &[9]).unwrap();
         let (length, forgetful) = (disk.list().unwrap()[0].1, founding.fresh());
         forgetful.learn(founding.committees.handovers_after(Epoch(0)).remove(0)).unwrap();
-        assert_eq!(save(&disk, &forgetful).unwrap(), Epoch(1));
+        assert_eq!(save(&disk, &forgetful, Epoch(1)).unwrap(), Epoch(1));
         assert!(disk.list().unwrap().contains(&("unreadable-1.handovers".into(), length)));
     }
 

@@ -242,9 +242,7 @@ fn so_does_one_whose_history_ends_at_the_hole() {
     assert_a_late_state_is_taken(3, (Tick(1), 2), 135);
 }
 
-/// Known issue: see `journal/bugs/hand-over-ahead-of-its-record.md`.
 #[test]
-#[should_panic(expected = "only the log has the tick of the hand-over")]
 fn a_hand_over_outlasts_the_log_only_together_with_its_tick() {
     deterministic::Runner::timed(Duration::from_secs(60)).start(async |context| {
         let (mut town, links) = (town(), Links(0, [(); 4].map(|()| Inbox::new(4))));
