@@ -7,7 +7,7 @@
 //! | Evidence | Shows |
 //! | --- | --- |
 //! | a certificate in the state folder or the archive | that the true log came so far, unless a lost witness only followed that tick |
-//! | the tick beside the key, or in the mark | that the key has attested so far |
+//! | a tick beside the key, or in the mark | that the key has attested so far |
 //! | a tag that one folder has and another lacks | that the second is not the one that was last used, unless the key has moved on from that tag |
 //! | an error | nothing, not even an absence |
 
@@ -54,6 +54,8 @@ pub struct Evidence {
     pub key_tag: Reading<u64>,
     /// A certified tick that the key has attested, by the note beside it.
     pub key_tick: Tick,
+    /// A tick that the key has attested and did not see certified, by its second note.
+    pub key_attested: Tick,
     /// The newest tick that the key has attested, by the mark.
     pub marked: Tick,
     pub log_tags: BTreeSet<u64>,
@@ -98,7 +100,7 @@ impl Evidence {
     pub fn judge(&self) -> Verdict {
         let mut verdict = Verdict {
             noted: self.key_tick,
-            marked: self.marked,
+            marked: self.marked.max(self.key_attested),
             may_archive: self.is_settled
                 || self.is_following == Some(false)
                 || self.archive.stamp.as_ref().is_some_and(|it| it.followed_after.is_some()),

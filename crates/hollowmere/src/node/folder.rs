@@ -4,6 +4,7 @@
 //! is read. So a label that is itself damaged is written again, and never keeps a witness down.
 
 pub mod foreign;
+mod fstab;
 mod logs;
 pub(super) mod names;
 mod place;

@@ -1,85 +1,89 @@
-//! The two files beside the key that say on which folders it last ran, and how far it came.
+//! The files beside the key that say on which folders it last ran, and how far it came.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use anyhow::Context;
 use hollowmere_client::durable;
-use hollowmere_history::HeldFolder;
 use hollowmere_protocol::{Hash, keys::PublicKey};
 use hollowmere_witness::KeyNote;
+use parking_lot::Mutex;
 
-use super::{folder::names, health::Health, seal::Seal};
+use super::{health::Health, key_folder::KeyFolder, seal::Seal};
 
-/// The folder of the notes and the seal, held open for the life of the process as the log's is.
-#[derive(Clone)]
-pub struct KeyFolder {
-    held: Arc<HeldFolder>,
-    name: PathBuf,
-    /// The file that was named to [`Self::hold`], by a path that stays in this folder.
-    pub file: PathBuf,
+/// One note, in each of the key's folders.
+pub struct Notes {
+    pub folder: KeyFolder,
+    pub world: Hash,
+    pub key: PublicKey,
+    pub of: fn(&Path, Hash, PublicKey) -> NoteFile,
 }
 
-impl KeyFolder {
-    pub fn hold(file: &Path) -> anyhow::Result<Self> {
-        let name = file.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
-        let held = HeldFolder::open(name)
-            .with_context(|| format!("cannot open the key's folder, {}", name.display()))?;
-        let (file, held) = (held.path().join(file.file_name().unwrap_or_default()), Arc::new(held));
-        names::keep(held.clone(), name);
-        Ok(Self { held, name: name.into(), file })
+impl KeyNote for Notes {
+    fn read(&self) -> io::Result<Option<u64>> {
+        let found = self.folder.in_each(|file| (self.of)(file, self.world, self.key).read())?;
+        // A folder that has lost its name is the one on which this run began.
+        Ok(found.last().copied().flatten())
     }
 
-    pub fn watched_tick(
-        &self,
-        world: Hash,
-        key: PublicKey,
-        health: Arc<Health>,
-    ) -> anyhow::Result<WatchedTick> {
-        let file = NoteFile::of_readable_tick(&self.file, world, key)?;
-        let exists = file.path.try_exists()?.into();
-        Ok(WatchedTick { file, folder: self.clone(), exists, health })
-    }
-
-    /// The next start goes by the name, and would find an old note in another folder.
-    fn check_name(&self) -> io::Result<()> {
-        let named = HeldFolder::identity(&fs::metadata(&self.name)?);
-        if named == HeldFolder::identity(&self.held.metadata()?) {
-            return Ok(());
-        }
-        let name = self.name.display();
-        Err(io::Error::other(format!("{name} is no longer the folder that the key was read from")))
+    fn write(&self, number: u64) -> io::Result<()> {
+        self.folder.in_each(|file| (self.of)(file, self.world, self.key).write(number)).map(drop)
     }
 }
 
 /// The note of the newest tick, which tells [`Health`] for how long it has been behind.
 pub struct WatchedTick {
-    file: NoteFile,
     folder: KeyFolder,
-    /// A folder that has never taken a note, such as a read-only one, has none that could fall behind.
-    exists: AtomicBool,
+    world: Hash,
+    key: PublicKey,
+    /// The files that this run has found at its start, or has written. A folder that has never taken a note,
+    /// such as a read-only one, has none that could fall behind.
+    own: Mutex<BTreeSet<PathBuf>>,
     health: Arc<Health>,
+}
+
+impl WatchedTick {
+    pub fn open(
+        folder: &KeyFolder,
+        world: Hash,
+        key: PublicKey,
+        health: Arc<Health>,
+    ) -> anyhow::Result<Self> {
+        let NoteFile { path } = NoteFile::of_readable_tick(&folder.file(), world, key)?;
+        let own = BTreeSet::from_iter(path.try_exists()?.then_some(path)).into();
+        Ok(Self { folder: folder.clone(), world, key, own, health })
+    }
+
+    fn write_beside(&self, key_file: &Path, tick: u64) -> io::Result<()> {
+        let note = NoteFile::of_tick(key_file, self.world, self.key);
+        let is_own = key_file == self.folder.file() && self.own.lock().is_empty()
+            || self.own.lock().contains(&note.path);
+        // Such a note may be all that shows the next start that its log is old.
+        if !is_own && note.read()? > Some(tick) {
+            return Err(io::Error::other("the key's folder has come back with a later tick"));
+        }
+        note.write(tick)?;
+        self.own.lock().insert(note.path);
+        Ok(())
+    }
 }
 
 impl KeyNote for WatchedTick {
     fn read(&self) -> io::Result<Option<u64>> {
-        self.file.read()
+        let read = |file: &Path| NoteFile::of_tick(file, self.world, self.key).read();
+        Ok(self.folder.in_each(read)?.into_iter().max().flatten())
     }
 
     fn write(&self, tick: u64) -> io::Result<()> {
         self.health.set_key_note_behind(true);
-        let written = self.file.write(tick).and_then(|()| {
-            self.exists.store(true, Relaxed);
-            self.folder.check_name()
-        });
-        self.health.set_key_note_behind(written.is_err() && self.exists.load(Relaxed));
+        let written = self.folder.in_each(|file| self.write_beside(file, tick));
+        let written = written.and_then(|_| self.folder.check_name());
+        self.health.set_key_note_behind(written.is_err() && !self.own.lock().is_empty());
         written
     }
 }
@@ -97,14 +101,19 @@ impl NoteFile {
         Self { path: Seal::beside(key_file, world, key).path.with_extension("tick") }
     }
 
+    pub fn of_unsaved(key_file: &Path, world: Hash, key: PublicKey) -> Self {
+        Self { path: Seal::beside(key_file, world, key).path.with_extension("unsaved") }
+    }
+
     /// No witness starts without knowing how far its key has come.
     pub fn of_readable_tick(key_file: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
-        let note = Self::of_tick(key_file, world, key);
-        note.read().with_context(|| {
-            let path = note.path.display();
-            format!("cannot read {path}; make it readable, or delete it if it is damaged")
-        })?;
-        Ok(note)
+        for note in [Self::of_tick, Self::of_unsaved].map(|of| of(key_file, world, key)) {
+            note.read().with_context(|| {
+                let path = note.path.display();
+                format!("cannot read {path}; make it readable, or delete it if it is damaged")
+            })?;
+        }
+        Ok(Self::of_tick(key_file, world, key))
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -163,9 +172,9 @@ mod tests {
         let (point, disk) = (home.path().join("key"), home.path().join("disk"));
         fs::create_dir(&point).unwrap();
         let (folder, health) =
-            (KeyFolder::hold(&point.join("witness.key")).unwrap(), Arc::default());
-        let note =
-            folder.watched_tick(Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health)).unwrap();
+            (KeyFolder::hold(&point.join("witness.key"), None).unwrap(), Arc::default());
+        let note = WatchedTick::open(&folder, Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health))
+            .unwrap();
         note.write(1).unwrap();
         assert_eq!(health.key_note_lag(), None);
 
@@ -186,12 +195,51 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_of_the_key_gets_the_notes_too_and_ends_no_alarm_while_the_first_folder_lasts() {
+        let (home, world, health) = (tempfile::tempdir().unwrap(), Hash::EMPTY, Arc::default());
+        let [point, disk] = ["key", "disk"].map(|it| home.path().join(it));
+        let file = point.join("witness.key");
+        let put_key = |seed| {
+            let _ = fs::remove_dir_all(&point);
+            fs::create_dir(&point).unwrap();
+            crate::node::key_file::create(&file, &[seed; 32]).unwrap().ed25519().public()
+        };
+        let key = put_key(1);
+        let folder = KeyFolder::hold(&file, Some(key)).unwrap();
+        let note = WatchedTick::open(&folder, world, key, Arc::clone(&health)).unwrap();
+        let tag = Notes { folder, world, key, of: NoteFile::of_tag };
+        let files = [file.clone(), disk.join("witness.key")];
+        let noted = |of: fn(&Path, Hash, PublicKey) -> NoteFile| {
+            files.each_ref().map(|file| of(file, world, key).read().unwrap())
+        };
+        let note_and_alarm = |tick| {
+            assert_eq!(note.write(tick).is_err(), health.key_note_lag().is_some());
+            (noted(NoteFile::of_tick), health.key_note_lag().is_some())
+        };
+        note.write(1).unwrap();
+
+        fs::rename(&point, &disk).unwrap();
+        put_key(2);
+        assert_eq!(note_and_alarm(2), ([None, Some(2)], true), "the folder is another key's");
+        put_key(1);
+        NoteFile::of_tick(&file, world, key).write(4).unwrap();
+        assert_eq!(note_and_alarm(3), ([Some(4), Some(3)], true), "a later tick stays");
+        assert_eq!(note_and_alarm(5), ([Some(5); 2], true));
+        tag.write(7).unwrap();
+        assert_eq!(noted(NoteFile::of_tag), [Some(7); 2]);
+
+        fs::remove_dir_all(&disk).unwrap();
+        assert_eq!(note_and_alarm(6), ([Some(6), None], false));
+    }
+
+    #[test]
     fn a_write_that_hangs_counts_as_a_lag_and_a_folder_that_never_took_a_note_does_not() {
         let home = tempfile::tempdir().unwrap();
-        let (folder, health) = (KeyFolder::hold(&home.path().join("key")).unwrap(), Arc::default());
-        let note =
-            folder.watched_tick(Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health)).unwrap();
-        let path = note.file.path.clone();
+        let (folder, health) =
+            (KeyFolder::hold(&home.path().join("key"), None).unwrap(), Arc::default());
+        let note = WatchedTick::open(&folder, Hash::EMPTY, PublicKey([1; 32]), Arc::clone(&health))
+            .unwrap();
+        let path = NoteFile::of_tick(&folder.file(), Hash::EMPTY, PublicKey([1; 32])).path;
         fs::create_dir(&path).unwrap();
         assert!(note.write(1).is_err());
         assert_eq!(health.key_note_lag(), None);

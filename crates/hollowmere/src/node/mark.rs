@@ -19,7 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{key_note::NoteFile, seal::Seal};
+use super::{key_folder::KeyFolder, key_note::NoteFile, seal::Seal};
 
 pub(super) const TMPFS_MAGIC: u64 = 0x0102_1994;
 const BYTES_MAX: u64 = 1 << 20;
@@ -75,6 +75,8 @@ pub struct SealedMark {
     found: Option<(Vec<u8>, Duration)>,
     was_sealed: bool,
     seal: Seal,
+    /// In a running witness, whose first signature may come long after its start.
+    key_folder: Option<KeyFolder>,
     first_use: Once,
 }
 
@@ -108,17 +110,40 @@ impl SealedMark {
         if let Some((file, present)) = file.as_ref().zip(present) {
             *file.seal.lock() = present.text;
         }
-        Ok(Self { file, found, was_sealed, seal, first_use: Once::new() })
+        Ok(Self { file, found, was_sealed, seal, key_folder: None, first_use: Once::new() })
+    }
+
+    pub(super) fn open_in(
+        folder: &Path,
+        key_folder: &KeyFolder,
+        world: Hash,
+        key: PublicKey,
+    ) -> anyhow::Result<Self> {
+        let mark = Self::open(folder, &key_folder.file(), world, key)?;
+        Ok(Self { key_folder: Some(key_folder.clone()), ..mark })
+    }
+
+    /// From every folder that a start may find. Returns the seal that the next start will probably look for.
+    fn remove_seals(&self) -> io::Result<Seal> {
+        let name = self.seal.path.file_name().unwrap_or_default();
+        let remove = |beside: &Path| {
+            let seal = Seal { path: beside.with_file_name(name) };
+            seal.remove().map(|()| seal)
+        };
+        match &self.key_folder {
+            Some(folder) => Ok(folder.in_each(remove)?.remove(0)),
+            None => remove(&self.seal.path),
+        }
     }
 
     fn change_seal(&self) {
         let path = self.seal.path.display();
-        if let Err(error) = self.seal.remove() {
+        let seal = self.remove_seals().unwrap_or_else(|error| {
             // Another mark would go on vouching for a log that lacks what is about to be signed.
             tracing::error!(%error, "cannot remove {path}; let this user write to the key's folder");
-            crate::process::exit(1);
-        }
-        match (self.seal.create(), &self.file) {
+            crate::process::exit(1)
+        });
+        match (seal.create(), &self.file) {
             (Ok(Some(seal)), Some(file)) => *file.seal.lock() = seal.text,
             (Err(error), _) => {
                 tracing::warn!(%error, "cannot create {path}, so each start counts as a reboot")
@@ -360,6 +385,22 @@ mod tests {
             machine.sign(other);
             assert!(!machine.is_sealed("first"));
         }
+    }
+
+    #[test]
+    fn a_first_signature_changes_the_seal_in_the_folder_that_has_come_back() {
+        let machine = Machine::new();
+        let (point, left) = (machine.0[0].path(), machine.0[1].path().join("left"));
+        machine.sign("first");
+        let store = machine.with("second", |folder, file, founding, key| {
+            SealedMark::open_in(folder, &KeyFolder::hold(file, None).unwrap(), founding.id(), key)
+        });
+        fs::rename(point, &left).and(fs::create_dir(point)).unwrap();
+        fs::write(point.join("key"), "").unwrap();
+        Mark::open(Arc::new(store.unwrap())).handle_attested(Tick(1));
+        assert!(machine.is_sealed("second"));
+        fs::remove_dir_all(point).and(fs::rename(&left, point)).unwrap();
+        assert!(!machine.is_sealed("first"));
     }
 
     #[test]

@@ -251,3 +251,52 @@ async fn an_archive_whose_mount_is_dead_keeps_no_witness_down() {
     drop(dead);
     world.recovers(0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_key_beneath_its_mount_point_keeps_no_note_from_the_true_disk() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let Some(disk) = Disk::new() else { return };
+    shell(&world, 0, "mkdir keys && cp -a witness.key .last-run* keys");
+    shell(&world, 0, &format!("cp -a keys/. {}", disk.folder.path().display()));
+    world.nodes[0].key = "keys/witness.key";
+    let mounted = disk.mount(&world, "keys");
+    world.start_all().await;
+    let noted_in = |folder: &Path| {
+        let mut files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        let note = files.find(|it| it.extension().is_some_and(|it| it == "tick"))?;
+        fs::read_to_string(note).ok()?.trim().parse::<u64>().ok()
+    };
+    let first = until("a note", async || noted_in(disk.folder.path())).await;
+
+    drop(mounted);
+    for folder in [&path(&world, "keys"), disk.folder.path()] {
+        until("later notes", async || noted_in(folder).filter(|&it| it > first + 5)).await;
+    }
+    let lag = async || world.nodes[0].metric("key_note_lag_seconds").await.filter(|&it| it > 2.0);
+    until("the lag", lag).await;
+
+    world.kill(0);
+    is_refused(&mut world).await;
+    let mounted = disk.mount(&world, "keys");
+    world.start(0);
+    world.recovers(0).await;
+
+    world.kill(0);
+    drop(mounted);
+    let give_up = "hollowmere reopen give-up-folders --key keys/witness.key";
+    let _ = reopening::shell(&world, 0, give_up, &[]);
+    world.start(0);
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_without_any_note_begins_no_log_beneath_a_mount_point_that_the_system_lists() {
+    let world = World::found(CITIZENS, 600, 0);
+    let Some(_away) = Disk::take(&world, "data") else { return };
+    // The list is replaced only for this shell.
+    let script = r#"rm -f .last-run.*; echo "none $(pwd -P)/data tmpfs nofail" > fstab
+        unshare --mount sh -c 'mount --bind fstab /etc/fstab &&
+            hollowmere witness --key witness.key --until-stdin-closes </dev/null' 2>&1"#;
+    let said = reopening::shell(&world, 0, script, &[]).unwrap_or_else(|it| it);
+    assert!(said.contains(NOT_MOUNTED) && files_under(&path(&world, "data")).is_empty(), "{said}");
+}

@@ -44,6 +44,7 @@ pub struct Node {
     pub folder: PathBuf,
     pub url: String,
     pub archive: String,
+    pub key: &'static str,
     pub links: SocketAddr,
     public: SocketAddr,
     pub admin: SocketAddr,
@@ -150,7 +151,7 @@ impl World {
         command.arg(format!("--listen-witnesses={}", node.links));
         command.arg(format!("--listen-public={}", node.public));
         command.arg(format!("--listen-admin={}", node.admin));
-        command.args((id != self.founding.witnesses.len()).then_some("--key=witness.key"));
+        command.args((id != self.founding.witnesses.len()).then(|| format!("--key={}", node.key)));
         node.process = Some(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
     }
 
@@ -274,7 +275,8 @@ impl Node {
         let [links, public, admin] = ports.each_ref().map(|port| port.address);
         let (url, archive) = (format!("http://{public}"), folder.join("data/archive"));
         let archive = archive.display().to_string();
-        Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
+        let key = "witness.key";
+        Node { folder, url, archive, key, links, public, admin, _ports: ports, process: None }
     }
 
     async fn admin(&self, path: &str) -> Option<reqwest::Response> {

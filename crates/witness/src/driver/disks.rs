@@ -138,7 +138,10 @@ impl Disks {
             Err(_) => Reading::Unreadable,
         };
         let key_tick = Tick(read_note(context, &self.config.last_tick).await??.unwrap_or(0));
+        let unsaved = read_note(context, &self.config.last_unsaved).await??;
         self.update(|it| {
+            // It only adds to the tick's note, and goes with that.
+            it.key_attested = Tick(unsaved.filter(|_| key_tick > Tick(0)).unwrap_or(0));
             (it.state.stamp, it.log_tags) = (Some(stamp), log_tags);
             (it.key_tag, it.key_tick, it.marked) = (key_tag, key_tick, self.config.mark.attested());
         });

@@ -55,10 +55,16 @@ impl<E: Runtime> Driver<E> {
         let sources = (self.disks.clone(), self.history.clone(), self.shared.recent.subscribe());
         let (config, has_entered) = (self.config.clone(), self.reopened.entered_after.is_some());
         if has_entered {
-            self.disks.update(|evidence| evidence.key_tick = Tick(0));
+            self.disks.update(|it| (it.key_tick, it.key_attested) = (Tick(0), Tick(0)));
         }
         let keep = move |context| super::last_tick::keep(context, config, sources, has_entered);
         self.context.child("last_tick").spawn(keep);
+        if let Some(note) = self.config.last_unsaved.clone() {
+            let notes = (note, self.config.mark.clone());
+            let sources = (self.disks.clone(), self.history.clone());
+            let keep = move |it| super::last_tick::keep_unsaved(it, notes, sources, has_entered);
+            self.context.child("last_unsaved").spawn(keep);
+        }
         let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
         self.events.add(async { Err(Error::Log(log_writer.await?)) });
         let nonce = self.context.next_u64();

@@ -100,6 +100,7 @@ fn check_start(config: &Config, world: Hash) -> anyhow::Result<()> {
     Label::log(world, key).check(&config.log_folder)?;
     if let Some((key, file)) = key.zip(config.key.as_ref()) {
         crate::node::mark::check(&config.mark_folder, world, key)?;
+        Mounts::of(config).check_the_keys_disk()?;
         NoteFile::of_readable_tick(&config.seal_beside(file), world, key)?;
     }
     Label::state(world).check(&config.state_folder)?;

@@ -23,7 +23,7 @@ use rustix::fs::{Access, access};
 
 use super::{
     DataFolder, FORMAT_WITH_CHECKS, FORMAT_WITH_NOTES, LABEL_FILE, Label, files_in, files_under,
-    logs,
+    fstab, logs,
     way::{Points, Way, above, disk_at, end_of, without_links},
 };
 use crate::node::config::{Config, FILE_NAME};
@@ -39,6 +39,8 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Mounts {
     /// The key's folder, or a follower's home. Its note counts before any other.
     own: PathBuf,
+    /// Whether a key's notes of its tick and its tag lie there.
+    has_key_notes: bool,
     /// Where the note also lies if `own` is read-only: the home and the state folder.
     spares: Vec<PathBuf>,
     log: PathBuf,
@@ -58,7 +60,8 @@ impl Mounts {
         let is_read_only = access(&own, Access::WRITE_OK).is_err();
         let spares = [config.home.join("."), state.clone()].into_iter().filter(|_| is_read_only);
         let archive = config.archive_folder().map(Path::to_owned);
-        Self { own, spares: spares.collect(), log, state, archive, unnoted: Points::new() }
+        let (spares, has_key_notes) = (spares.collect(), config.key.is_some() && !is_read_only);
+        Self { own, has_key_notes, spares, log, state, archive, unnoted: Points::new() }
     }
 
     fn note_folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
@@ -83,6 +86,18 @@ impl Mounts {
             self.renew(&disks);
             self.add(&folder.name, folder.disks.clone());
         }
+    }
+
+    /// The log's note tells of that disk, which a copy of the key beneath its mount point cannot.
+    pub fn add_the_keys_disk(&mut self) {
+        if self.has_key_notes {
+            self.add(&self.own.clone(), Points::new());
+        }
+    }
+
+    /// A witness that ran on such a copy would leave the true notes behind.
+    pub fn check_the_keys_disk(&self) -> io::Result<()> {
+        if self.has_key_notes { self.check(&self.own) } else { Ok(()) }
     }
 
     /// Whether the archive's own disk is noted there. An archive that hangs is taken to be, and bars no start.
@@ -253,7 +268,7 @@ impl Mounts {
         let expected = |point: &Path| noted.get(point).or(self.unnoted.get(point)).copied();
         let Some((point, disk)) = way.end.ancestors().find_map(|it| Some((it, expected(it)?)))
         else {
-            return Ok(());
+            return if is_labelled { Ok(()) } else { self.check_unnoted(folder) };
         };
         let step = way.at(point);
         if step.is_some_and(|it| {
@@ -266,8 +281,8 @@ impl Mounts {
         let is_on_a_new_disk = mounted
             .map(|it| way.top_above(it))
             .is_some_and(|top| expected(&top.path).flatten().is_some_and(|disk| disk != top.disk));
-        // A log that was copied there is for the witness to judge, and a state can be fetched again.
-        if is_on_a_new_disk && (is_labelled || folder == self.state) {
+        // A log or a key that was copied there is for the witness to judge, and a state can be fetched again.
+        if is_on_a_new_disk && (is_labelled || folder == self.state || folder == self.own) {
             return Ok(());
         }
         let way_out = match noted.contains_key(point) {
@@ -282,10 +297,26 @@ impl Mounts {
         )))
     }
 
+    /// An empty log folder may be a wiped one. Where no note can tell, the system's list of disks may.
+    fn check_unnoted(&self, folder: &Path) -> io::Result<()> {
+        if folder != self.log || self.outer_note_folders().any(|it| it.join(NOTE).exists()) {
+            return Ok(());
+        }
+        let list = fs::read_to_string(fstab::FILE).unwrap_or_default();
+        let Some(point) = fstab::bare_point_above(folder, &list) else { return Ok(()) };
+        Err(io::Error::other(format!(
+            "the folder {} {NOT_MOUNTED}; mount that again at {}, or if it is lost for good, take it out of {}",
+            folder.display(),
+            point.display(),
+            fstab::FILE
+        )))
+    }
+
     /// Gives up the disks above the node's folders that are away, and notes any that has taken the place of one.
     /// Returns where they were, and whether another is there.
     pub fn give_up(config: &Config) -> io::Result<BTreeMap<PathBuf, bool>> {
-        let folders = [&config.log_folder, &config.state_folder, Path::new(&config.archive)];
+        let own = Self::of(config).own;
+        let folders = [&own, &config.log_folder, &config.state_folder, Path::new(&config.archive)];
         let points = Vec::from_iter(folders.into_iter().flat_map(above));
         let mut given_up = BTreeMap::new();
         Self::rewrite(config, |point, disk| {

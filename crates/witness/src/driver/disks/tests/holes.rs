@@ -1,7 +1,7 @@
 //! Witnesses that have only their archives left, beside peers that have no state either.
 
 use super::{
-    swapped::{next_record, town},
+    swapped::{KeyFolder, next_record, town},
     *,
 };
 use crate::{message::Message, snapshot::Snapshots};
@@ -269,5 +269,32 @@ fn a_hand_over_outlasts_the_log_only_together_with_its_tick() {
         context.sleep(Duration::from_secs(20)).await;
         assert!(is_archived().await);
         assert!(was_archived, "only the log has the tick of the hand-over");
+    });
+}
+
+/// Others may have made a certificate of that attestation, and shown the tick.
+#[test]
+fn a_tick_that_was_attested_and_never_saved_vetoes_an_earlier_base_after_a_reboot() {
+    deterministic::Runner::timed(Duration::from_secs(60)).start(async |context| {
+        let links = Links(0, [(); 4].map(|()| Inbox::new(4)));
+        let (mut config, _) = with_archive(&context, links, (Tick(1), None), 5, |_| ()).await;
+        let note = |tag| -> Arc<dyn KeyNote> {
+            Arc::new(Mutex::new(KeyFolder { tag, ..KeyFolder::default() }))
+        };
+        (config.last_tick, config.last_unsaved) = (Some(note(Some(5))), Some(note(None)));
+        let _witness = crate::start(context.child("node"), config.clone());
+        context.sleep(Duration::from_secs(5)).await;
+        assert_eq!(config.last_unsaved.as_ref().unwrap().read().unwrap(), None);
+        config.mark.handle_attested(Tick(6));
+        context.sleep(Duration::from_secs(3)).await;
+
+        config.mark = crate::Mark::default();
+        config.history.partition = "new".into();
+        let opened = Disks::open(&context, config.clone(), config.history, (Tick(0), true));
+        let (disks, _) = opened.await.unwrap();
+        disks.read_all(&context).await.unwrap();
+        disks.give_up([Source::State, Source::Archive].into());
+        let vetoes = [5, 6].map(|base| disks.verdict().veto(Tick(base), false));
+        assert_eq!(vetoes, [Some(crate::reopening::Veto::Attested(Tick(6))), None]);
     });
 }
