@@ -14,7 +14,9 @@ mod game;
 mod hashes;
 mod honest;
 mod lean;
+mod letters;
 mod links;
+mod modules;
 mod named;
 mod pieces;
 mod players;
@@ -30,6 +32,8 @@ const TARGETS: &[(&str, Target)] = &[
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
+    ("modules", modules::modules),
+    ("letters", letters::letters),
     ("gateway", players::gateway),
     ("client", players::client),
     ("lean", lean::lean),
