@@ -16,7 +16,7 @@ use hollowmere_protocol::{
     keys::SecretKey,
 };
 use hollowmere_sandbox::Module;
-use hollowmere_state::{Ending, Executed, Rules, fuel::PER_UNIT};
+use hollowmere_state::{Ending, Executed, OutOfFuel, Rules, fuel::PER_UNIT};
 use hollowmere_testing::{Deed, replica};
 use std::{
     collections::BTreeSet,
@@ -205,7 +205,7 @@ fn a_loop_in_a_question_costs_only_its_answer() {
     let check = |params| HOSTILE.check(&Context { params, ..Context::new(world) });
     assert_eq!(check("wrong"), Err("those are wrong".into()));
     assert!(check("spin").unwrap_err().contains("ran out of fuel"));
-    assert_eq!(HOSTILE.describe(&Context::new(world), Subject::Verb(&[0])), None);
+    assert_eq!(HOSTILE.describe(&Context::new(world), Subject::Verb(&[0]), 256), Err(OutOfFuel));
     assert_eq!(check(""), Ok(()));
 }
 
@@ -376,18 +376,27 @@ fn a_bulk_write_that_takes_the_last_fuel_is_the_last_thing_that_a_call_does() {
     }
 }
 
-/// journal/bugs/limit-on-address-space.md
+/// Runs these tests again in a process whose limit is what two instances would take without one.
 #[test]
-#[should_panic(expected = "GiB of address space")]
-fn known_issue_eight_threads_run_a_module_within_32_gib_of_address_space() {
-    let (module, all) = (load(&handmade("", "")), std::sync::Barrier::new(8));
+fn modules_run_alike_under_a_limit_on_address_space() {
+    let mut limited = std::process::Command::new("prlimit");
+    limited.arg(format!("--as={}", 16u64 << 30)).arg(std::env::current_exe().unwrap());
+    limited.args(["hostile::", "random::", "--test-threads=2", "--skip=under_a_limit"]);
+    let output = limited.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains("many_threads_run_a_module"), "{said}");
+}
+
+#[test]
+fn many_threads_run_a_module_at_once() {
+    let (module, all) = (load(&handmade("", "")), std::sync::RwLock::new(()));
     std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| (apply(module, 0), all.wait()));
+        let _running = all.write();
+        for _ in 0..32 {
+            let (done, has_run) = std::sync::mpsc::channel();
+            let all = &all;
+            scope.spawn(move || (done.send(apply(module, 0).1), drop(all.read())));
+            has_run.recv().expect("a thread failed to run the module");
         }
     });
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let size = status.split_once("VmSize:").unwrap().1.split_whitespace().next().unwrap();
-    let gib = size.parse::<u64>().unwrap() >> 20;
-    assert!(gib <= 32, "they hold {gib} GiB of address space");
 }
