@@ -4,8 +4,8 @@ mod inquiries;
 mod waits;
 
 use crate::{
-    Delivery, Following, Frame, Interest, OwnPast, Place, Question, Refusals, Sender, Session,
-    Wire,
+    Delivery, Following, Frame, Interest, LAG_MAX, OwnPast, Place, Question, Refusals, Sender,
+    Session, Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
@@ -367,7 +367,8 @@ impl<C: Connection> Conversation<'_, C> {
         let (delivery, is_new) = (self.delivery.serving(hello.follow), hello.resume.is_none());
         let (places, sender, now) =
             (&delivery.places, self.connection.sender(), delivery.clock.now());
-        let is_current = !is_new || delivery.feed.has_lease();
+        // A relay that is behind has no lease, but a line. Whoever is told "not ready" dials the next gateway at once.
+        let is_current = !is_new || delivery.feed.has_lease() || delivery.feed.lag() >= LAG_MAX;
         let status = self.stream.state.lock().session.handle_hello(
             hello,
             is_current,

@@ -55,7 +55,7 @@ pub use behind::{Summary, Upstream};
 pub use clock::MachineClock;
 pub use conversation::{Connection, Ended, Message, converse};
 pub use counters::Counters;
-pub use delivery::{Clock, Delivery, Wire};
+pub use delivery::{Clock, Delivery, LAG_MAX, LAG_USUAL_MAX, Wire};
 pub use door::{Door, Present, Refusals, Sender, flaw};
 pub use fair::Fair;
 pub use feed::{Changes, Feed, Following, Interest, Proofs, StateFeed, Ticks, View, news_of};

@@ -163,7 +163,7 @@ impl Places {
         sender.draw_on(self.shares.take(sender.origin.network(), self.bounds().network_places));
     }
 
-    /// For a newcomer who may have a place, but not the bytes of a login yet. Returns the connection's last message.
+    /// For one who may have a place, but not what a new stream costs yet. Returns the connection's last message.
     pub fn put_off(&self, sender: &Sender, hello: &Hello, now: Instant) -> Reply {
         let State { bounds, inside, bearing, line, .. } = &mut *self.state.lock();
         let free = borne(*bounds, bearing).players as i64 - inside.weight(&[]) as i64;
@@ -190,19 +190,16 @@ impl Places {
 
     /// Takes what a round has done in this time. Returns how many streams were told to leave for that.
     pub fn handle_round(&self, pace: Pace, took: Duration) -> u64 {
-        let State { bounds, inside, by_age, bearing, .. } = &mut *self.state.lock();
-        bearing.handle_round(pace, took);
-        let count = inside.weight(&[]);
-        let kept = bearing.streams(ROUND_PERCENT_KEPT);
-        while count > bearing.streams_max() && inside.weight(&[]) > kept {
-            let leave = if inside.weight_max() > bounds.network_places {
-                inside.pop_heaviest()
-            } else {
-                inside.remove(&by_age.pop_last().expect("each stream has an age").1).pop()
-            };
-            leave.inspect(|leave| leave.notify_one());
-        }
-        count - inside.weight(&[])
+        let state = &mut *self.state.lock();
+        state.bearing.handle_round(pace, took);
+        let (count, kept) = (state.inside.weight(&[]), state.bearing.streams(ROUND_PERCENT_KEPT));
+        state.keep_only(if count > state.bearing.streams_max() { kept } else { count })
+    }
+
+    /// Tells up to so many streams to leave, and returns how many that were.
+    pub fn send_away(&self, count: u64) -> u64 {
+        let state = &mut *self.state.lock();
+        state.keep_only(state.inside.weight(&[]).saturating_sub(count))
     }
 
     /// How many streams a round is known to serve in a tick. It takes any beyond those last, by age, so that those who
@@ -232,6 +229,23 @@ impl Places {
             let State { inside, crowding, .. } = &mut *self.state.lock();
             self.to_ask.store(crowding.review(inside.weight(&[]), load), Relaxed);
         }
+    }
+}
+
+impl State {
+    /// Returns how many streams were told to leave.
+    fn keep_only(&mut self, kept: u64) -> u64 {
+        let Self { bounds, inside, by_age, .. } = self;
+        let count = inside.weight(&[]);
+        while inside.weight(&[]) > kept {
+            let leave = if inside.weight_max() > bounds.network_places {
+                inside.pop_heaviest()
+            } else {
+                inside.remove(&by_age.pop_last().expect("each stream has an age").1).pop()
+            };
+            leave.inspect(|leave| leave.notify_one());
+        }
+        count - inside.weight(&[])
     }
 }
 

@@ -14,11 +14,15 @@ use rayon::prelude::*;
 const HIT: u16 = 5;
 
 fn play(relays: u32, faults: &str) -> Played {
+    play_at(20, relays, faults)
+}
+
+fn play_at(round_trip_ms: u32, relays: u32, faults: &str) -> Played {
     let workload: Workload = format!(
         "name = 'relays'
         seed = 9
         world = {{ witnesses = 4, citizens = 800, entities = 3000, state_mb = 1, relays = {relays} }}
-        network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+        network = {{ round_trip_ms = 200, jitter_ms = 10, relay_round_trip_ms = {round_trip_ms} }}
         simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
         [[phase]]
         for_s = 6
@@ -118,6 +122,29 @@ fn players_doubt_the_relays_of_a_silent_witness_as_soon_as_they_would_doubt_that
     for &(doubt_ms, wait_ms) in &runs[1..] {
         assert!(doubt_ms <= runs[0].0 + 50 && wait_ms <= 2_600, "{runs:?}");
     }
+}
+
+/// How many players and spectators a gateway has said goodbye to.
+fn goodbyes(report: &Report) -> u64 {
+    report.failovers.iter().filter(|it| it.0.contains("Goodbye")).map(|it| it.1).sum()
+}
+
+/// `journal/bugs/relays-do-not-recover-from-a-storm.md`, and so the next.
+#[test]
+fn relays_that_all_stall_keep_their_streams() {
+    let fault = "at_s = 7\nfor_s = 4\nwho = { ids = [0, 1, 2, 3] }\ndo = 'pause_relay'";
+    let report = judge(&play(1, &format!("[[fault]]\n{fault}")));
+    assert_eq!(goodbyes(&report), 0, "{report}");
+    assert!(report.phases[2].wait_ms.p99.unwrap() < 2_000, "{report}");
+}
+
+/// As when the feed's requests wait in a full link's queue.
+#[test]
+fn a_round_trip_of_over_a_tick_makes_ticks_late_but_not_ever_later() {
+    let report = sim::judge(&play_at(800, 1, "")).unwrap().report;
+    assert_eq!(goodbyes(&report), 0, "{report}");
+    assert!(report.findings.0.keys().all(|&it| it == Promise::TwoSeconds), "{report}");
+    assert!(report.phases[2].wait_ms.p99.unwrap() < 3_500, "{report}");
 }
 
 #[test]

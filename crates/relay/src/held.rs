@@ -17,12 +17,15 @@ use std::{collections::VecDeque, sync::Arc};
 /// Of the extracts that were fetched for one tick. That is enough for 12,000 players who come at once.
 const FETCHED_BYTES_MAX: usize = 32 << 20;
 const FETCHED_MAX: usize = 256;
+/// For each new tick.
+const RETIRED_MAX: usize = 2;
 
 #[derive(Clone, Default)]
 pub struct Held {
     /// Consecutive, and oldest first.
     pub ticks: VecDeque<Arc<Shown>>,
-    pub is_current: bool,
+    /// Whether streams go on, which they do for a while in a relay that has fallen behind.
+    pub is_serving: bool,
 }
 
 #[derive(Clone)]
@@ -54,10 +57,12 @@ impl Held {
     }
 
     /// Adds the next tick, and returns those that no longer fit. A relay keeps what its witness keeps, from `oldest` on.
-    pub fn push(&mut self, shown: Shown, oldest: Tick) -> Vec<Arc<Shown>> {
-        let count = shown.certified.tick().since(oldest).max(YOUNG_TICKS) as usize;
+    /// But late ticks come in a rush, and a stream that misses one in memory needs history and then whole scenes.
+    pub fn push(&mut self, shown: Shown, oldest: Tick, is_late: bool) -> Vec<Arc<Shown>> {
+        let count = shown.certified.tick().since(oldest).max(YOUNG_TICKS) as usize + 1;
         self.ticks.push_back(shown.into());
-        let kept = count.min(Recent::TICKS_MAX - 1) + 1;
+        let spared = self.ticks.len().saturating_sub(if is_late { 0 } else { RETIRED_MAX });
+        let kept = count.max(spared).min(Recent::TICKS_MAX);
         self.ticks.drain(..self.ticks.len().saturating_sub(kept)).collect()
     }
 
@@ -116,6 +121,10 @@ impl Shown {
 }
 
 impl Outcome {
+    pub fn followed_ids(&self) -> &[EntityId] {
+        self.followed.as_ref().map_or(&[], |extract| extract.ids())
+    }
+
     fn find(&self, id: EntityId) -> Option<&Extract> {
         let fetched = self.fetched.iter().rev().map(|(extract, _)| extract);
         self.followed.iter().chain(fetched).map(Arc::as_ref).find(|extract| extract.has(id))
@@ -140,7 +149,7 @@ impl Ticks for Held {
     }
 
     fn current_tick(&self) -> Option<Tick> {
-        self.newest_tick().filter(|_| self.is_current)
+        self.newest_tick().filter(|_| self.is_serving)
     }
 }
 

@@ -10,6 +10,8 @@
 //! 3. So do the heaviest running streams, if a round does not reach them on a full link.
 //! 4. [`Places`] lets in fewer newcomers, and at last sends the newest streams away.
 //!
+//! A relay whose feed is late also lowers its [`intake`].
+//!
 //! Answers about fates have a share of their own at every stage.
 //!
 //! Spectators come after all that, in the [`gallery`].
@@ -19,6 +21,7 @@
 mod addresses;
 mod audience;
 mod gallery;
+mod intake;
 mod jobs;
 mod lag;
 mod logins;
@@ -29,6 +32,7 @@ mod stream;
 mod tasks;
 mod warming;
 
+pub use intake::{LAG_MAX, LAG_USUAL_MAX};
 pub use outbox::Wire;
 pub(crate) use stream::{Errand, News, Stream};
 pub use tasks::Clock;
@@ -42,6 +46,7 @@ use gallery::Role;
 use hollowmere_host::time::Instant;
 use hollowmere_network::Uplink;
 use hollowmere_protocol::api::{Hello, Reason, Reply};
+use intake::Intake;
 use logins::Logins;
 use parking_lot::Mutex;
 use scheduler::{Class, Scheduler, Ticket};
@@ -68,6 +73,7 @@ pub struct Delivery {
     broadcasts: Arc<Broadcasts>,
     pub(crate) lean_scenes: Arc<LeanScenes>,
     audience: Audience<Arc<Stream>>,
+    intake: Mutex<Intake>,
     logins: Mutex<Logins>,
     lag: Mutex<lag::Lag>,
     /// Whoever holds a stream's lock may take this one, but not the other way round.
@@ -109,6 +115,7 @@ impl Delivery {
             broadcasts: broadcasts.clone(),
             lean_scenes: lean_scenes.clone(),
             audience: Audience::default(),
+            intake: Intake::new().into(),
             logins: Mutex::default(),
             lag: Mutex::default(),
             scheduler: Scheduler::new(uplink.clone(), bounds.player_bytes_per_s, per_address)
@@ -130,11 +137,15 @@ impl Delivery {
         self.scheduler.lock().waiting_bytes()
     }
 
-    /// For a hello that the session has accepted. Returns false if it is a newcomer's, and too many logins wait.
+    /// For a hello that the session has accepted. Returns false if the feed is too late for it, or if it is a newcomer's
+    /// and too many logins wait.
     pub(crate) fn admit(&self, stream: &Stream, hello: &Hello) -> bool {
-        if hello.resume.is_some() {
-            return true;
-        }
+        let lag = self.feed.lag();
+        let has_room = self.intake.lock().has_room(lag);
+        has_room && (hello.resume.is_some() || self.admit_login(stream))
+    }
+
+    fn admit_login(&self, stream: &Stream) -> bool {
         let mut state = stream.state.lock();
         let price = state.session.lacking_bytes(&*self.feed.ticks()) as u64;
         let now = self.clock.now();
@@ -147,6 +158,7 @@ impl Delivery {
     /// Rounds visit the stream from now on. Returns the key to leave with.
     pub(crate) fn join(&self, stream: &Arc<Stream>, hello: &Hello) -> usize {
         self.counters.players.fetch_add(1, Relaxed);
+        self.intake.lock().count_hello();
         self.audience.join(hello.follow, stream.path, stream.clone())
     }
 

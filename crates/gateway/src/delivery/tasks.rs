@@ -68,6 +68,9 @@ impl Delivery {
                 if newest > announced {
                     self.places.handle_tick(now);
                 }
+                if newest.is_some() {
+                    self.follow_lag(now);
+                }
                 (announced, begin_at, planned) = (newest, now + heartbeat, None);
                 let streams = self.begin_round(new_tick, &*recent);
                 for _ in 0..streams.div_ceil(STREAMS_PER_WORKER_MIN).min(workers) {
@@ -85,6 +88,12 @@ impl Delivery {
                 self.audience.plan(&broadcast, self.places.proven_streams());
             }
         }
+    }
+
+    fn follow_lag(&self, now: Instant) {
+        let (lag, streams) = (self.feed.lag(), self.counters.players.load(Relaxed));
+        let excess = self.intake.lock().begin_round(lag, streams, now);
+        self.counters.sent_away.fetch_add(self.places.send_away(excess), Relaxed);
     }
 
     /// Cuts the last round short, if it is not over. `tick` is `None` for heartbeats. Returns the number of streams.

@@ -42,6 +42,11 @@ pub trait Feed: Send + Sync {
         Duration::ZERO
     }
 
+    /// For how long a relay may have lacked a tick that its witness has. Its gateway lets in no more than keeps this short.
+    fn lag(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn lane_load(&self) -> LaneLoad;
 
     /// Called as soon as a tick's round has ended.
@@ -89,7 +94,7 @@ pub trait Ticks: Send + Sync {
 
     fn newest_tick(&self) -> Option<Tick>;
 
-    /// The same, but `None` while the node knows that it is behind.
+    /// The same, but `None` while the node is too far behind to serve streams.
     fn current_tick(&self) -> Option<Tick>;
 }
 

@@ -153,6 +153,10 @@ impl Feed for CheatingFeed {
         self.0.feed.silence()
     }
 
+    fn lag(&self) -> Duration {
+        self.0.feed.lag()
+    }
+
     fn lane_load(&self) -> LaneLoad {
         self.0.feed.lane_load()
     }

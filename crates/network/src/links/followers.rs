@@ -260,7 +260,8 @@ impl Request {
         pieces: impl Stream<Item = Bytes>,
         is_urgent: bool,
     ) -> Option<()> {
-        self.0.set_priority(if length <= SHORT_BYTES { 2 } else { is_urgent.into() }).ok()?;
+        // A crowd's short answers can fill the window, so not even those pass an urgent one.
+        self.0.set_priority(2 * i32::from(is_urgent) + i32::from(length <= SHORT_BYTES)).ok()?;
         self.0.write_all(&u32::try_from(length).ok()?.to_le_bytes()).await.ok()?;
         let mut pieces = pin!(pieces);
         while let Some(piece) = pieces.next().await {

@@ -48,6 +48,10 @@ impl Feed for RelayFeed {
         self.0.clock.now() - heard_at
     }
 
+    fn lag(&self) -> Duration {
+        self.0.lag()
+    }
+
     fn lane_load(&self) -> LaneLoad {
         let load = self.0.standing.borrow().pulse.as_ref().map(|pulse| pulse.lane_load);
         load.map(|(own, median)| LaneLoad { own, median }).unwrap_or_default()
@@ -116,7 +120,7 @@ impl Upstream for Relay {
 
     /// The witness's own, unless the relay is what keeps players waiting.
     fn summary(&self) -> Summary {
-        let is_current = self.held().current_tick().is_some();
+        let is_current = self.is_current();
         let standing = self.standing.borrow();
         match &standing.pulse {
             Some(pulse) if is_current || pulse.newest.is_none() => pulse.summary.clone(),

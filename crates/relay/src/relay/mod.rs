@@ -4,13 +4,14 @@
 //! | --- | --- |
 //! | [`ticks`] | loads the scenes, and then takes tick after tick |
 //! | [`standing`] | asks how the witness is doing, and so knows whether the relay is current |
-//! | [`followed`] | which entities the next tick is asked for |
+//! | [`followed`], [`bases`] | which entities the next tick is asked for, and which it builds on |
 //! | [`fetches`] | gets entities and pages that a tick came without |
 //! | [`recalls`] | gets receipts in ticks that the relay does not hold |
 //! | [`actions`], [`lookups`] | take players' actions and questions to the witness |
 //! | [`rooms`] | bounds what those questions take of the link |
 
 mod actions;
+mod bases;
 mod evidence;
 mod feed;
 mod fetches;

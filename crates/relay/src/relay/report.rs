@@ -58,7 +58,7 @@ impl Relay {
             (None, _) => Phase::Unanswered,
             (Some(pulse), _) if pulse.newest.is_none() || !pulse.has_lease => Phase::Waiting,
             (_, None) => Phase::Loading,
-            (_, Some(newest)) if self.is_current_at(newest) => Phase::Serving,
+            _ if self.is_current() => Phase::Serving,
             _ => Phase::CatchingUp,
         };
         let followed = self.followed.lock();

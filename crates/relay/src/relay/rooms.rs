@@ -24,8 +24,9 @@ const PAGE_TURNS: usize = 96;
 const _: () = {
     let rooms = HISTORY_TURNS + PRESENT_TURNS + ACTION_TURNS + PAGE_TURNS;
     let fetches = fetches::BATCHES_MAX * Recent::TICKS_MAX + 2 * recalls::REQUESTS_MAX;
-    // Beside these go a pulse, a stamp and a question about gateways.
-    let feed = SCENE_PARTS as usize + 2 * ticks::MISSED_AT_ONCE + standing::CONFIRMS_MAX + 3;
+    // Beside these go a tick that is asked for again, a stamp and a question about gateways.
+    let standing = standing::PULSES_MAX + standing::CONFIRMS_MAX;
+    let feed = SCENE_PARTS as usize + 2 * ticks::AT_ONCE + standing + 3;
     assert!(rooms + fetches + feed + actions::BATCHES_MAX < RELAY_REQUESTS_MAX as usize);
 };
 

@@ -1,23 +1,32 @@
 //! Whether a relay is current. It has only its witness's word for that, and players can ask for proof as they do anywhere.
 //!
-//! The relay keeps asking for a [`Pulse`]. It is *current* while it holds the tick that the witness named in answer to a
-//! question of the last [`LAG_MAX`]. So a slow feed, a silent witness and the relay's own pause all end that alike.
+//! The relay keeps asking for a [`Pulse`]. Its *lag* is the age of the last question whose answer named no tick that it
+//! lacks, so a slow feed, a silent witness and the relay's own pause all count alike. It is *current* below [`LAG_MAX`],
+//! and only then speaks of the present.
+//!
+//! A relay that is no longer current still *serves* the streams that it has. Sending them away would make them all dial
+//! and log in elsewhere, which costs far more than late ticks do, and so puts the next relay behind.
 
 use super::Relay;
 use crate::{
     wire::{Pulse, Request},
     work::within,
 };
-use futures::{StreamExt, future::BoxFuture};
-use hollowmere_gateway::Ticks;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use hollowmere_gateway::{LAG_MAX, Ticks};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::Tick;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 const PULSE_GAP: Duration = Duration::from_millis(100);
-/// As long as a witness's lease.
-const LAG_MAX: Duration = Duration::from_secs(2);
+/// A question does not wait for the answer to the one before, or a slow round trip would pass for silence.
+pub const PULSES_MAX: usize = 32;
+/// The witness is gone if it answers none of so many. They are counted, and not timed, since the relay may have stood still.
+const UNANSWERED_MAX: u32 = 50;
+const PULSE_PATIENCE: Duration = PULSE_GAP.saturating_mul(UNANSWERED_MAX);
+/// By then its gateway has sent most streams away, a few at a time.
+const SERVING_LAG_MAX: Duration = Duration::from_secs(30);
 /// Whoever wants the present within this time shares one question to the witness.
 const CONFIRM_GAP: Duration = Duration::from_millis(10);
 /// A witness takes up to a lease for its answer, and the relay may then still lack the tick.
@@ -28,52 +37,95 @@ pub const CONFIRMS_MAX: usize = 64;
 pub struct Standing {
     /// `None` if the last question went unanswered.
     pub pulse: Option<Pulse>,
-    /// The ticks that the witness has lately named, and when it was asked. Oldest first.
-    named: VecDeque<(Tick, Instant)>,
+    /// When that was asked.
+    asked_at: Instant,
+    /// The ticks that the witness has lately named, and when it was last asked for each.
+    named: BTreeMap<Tick, Instant>,
+    /// The questions that have been due since the last answer.
+    unanswered: u32,
 }
 
 impl Standing {
     fn handle_pulse(&mut self, pulse: Option<Pulse>, asked_at: Instant) {
-        self.named.retain(|&(_, at)| asked_at < at + LAG_MAX);
+        if asked_at < self.asked_at {
+            return;
+        }
+        self.named.retain(|_, &mut at| asked_at < at + SERVING_LAG_MAX);
         self.named.extend(pulse.as_ref().and_then(|pulse| Some((pulse.newest?, asked_at))));
-        self.pulse = pulse;
+        self.unanswered *= u32::from(pulse.is_none());
+        (self.pulse, self.asked_at) = (pulse, asked_at);
     }
 
     pub fn witness_tick(&self) -> Option<Tick> {
         self.pulse.as_ref()?.newest
     }
 
+    fn lag(&self, held: Tick, now: Instant) -> Duration {
+        let in_step_at = self.named.range(..=held).map(|(_, &at)| at).max();
+        in_step_at.map_or(SERVING_LAG_MAX, |at| now - at)
+    }
+
     fn is_current(&self, held: Tick, now: Instant) -> bool {
-        let is_recent =
-            |&(tick, asked_at): &(Tick, Instant)| tick <= held && now < asked_at + LAG_MAX;
-        self.witness_tick().is_some() && self.named.iter().any(is_recent)
+        self.witness_tick().is_some() && self.lag(held, now) < LAG_MAX
+    }
+
+    fn may_catch_up(&self, held: Tick, now: Instant) -> bool {
+        let is_witness_behind = self.pulse.as_ref().is_some_and(|it| it.newest.is_none());
+        !is_witness_behind
+            && self.unanswered < UNANSWERED_MAX
+            && self.lag(held, now) < SERVING_LAG_MAX
     }
 }
 
 impl Relay {
     pub(super) async fn take_pulses(&self) {
+        let ask = async |asked_at| {
+            let request = Request::Pulse { epoch: self.epoch() };
+            let mut pulse: Option<Pulse> = self.ask(request, PULSE_PATIENCE).await;
+            pulse.iter_mut().for_each(|it| self.learn(std::mem::take(&mut it.handovers)));
+            (pulse, asked_at)
+        };
+        let (mut open, mut due) = (FuturesUnordered::new(), self.clock.sleep(Duration::ZERO));
         loop {
-            let asked_at = self.clock.now();
-            let mut pulse: Option<Pulse> =
-                self.ask(Request::Pulse { epoch: self.epoch() }, LAG_MAX).await;
-            self.learn(
-                pulse.as_mut().map(|it| std::mem::take(&mut it.handovers)).unwrap_or_default(),
-            );
-            self.standing.send_modify(|standing| standing.handle_pulse(pulse, asked_at));
-            let is_current = self.held().newest_tick().is_some_and(|it| self.is_current_at(it));
+            tokio::select! {
+                biased;
+                Some((pulse, asked_at)) = open.next() => {
+                    self.standing.send_modify(|standing| standing.handle_pulse(pulse, asked_at));
+                }
+                () = &mut due => {
+                    due = self.clock.sleep(PULSE_GAP);
+                    self.standing.send_modify(|it| it.unanswered = it.unanswered.saturating_add(1));
+                    if open.len() < PULSES_MAX {
+                        open.push(ask(self.clock.now()));
+                    }
+                }
+            }
+            let is_serving = self.held().newest_tick().is_some_and(|it| self.serves_at(it));
             self.held.send_if_modified(|held| {
-                let differs = held.is_current != is_current;
+                let differs = held.is_serving != is_serving;
                 if differs {
-                    Arc::make_mut(held).is_current = is_current;
+                    Arc::make_mut(held).is_serving = is_serving;
                 }
                 differs
             });
-            self.clock.sleep(PULSE_GAP).await;
         }
     }
 
-    pub(super) fn is_current_at(&self, held: Tick) -> bool {
-        self.standing.borrow().is_current(held, self.clock.now())
+    pub(super) fn lag(&self) -> Duration {
+        let held = self.held.borrow().newest_tick();
+        held.map_or(SERVING_LAG_MAX, |held| self.standing.borrow().lag(held, self.clock.now()))
+    }
+
+    pub(super) fn is_current(&self) -> bool {
+        let held = self.held.borrow().newest_tick();
+        held.is_some_and(|held| self.standing.borrow().is_current(held, self.clock.now()))
+    }
+
+    /// Whether streams go on, if this is the newest tick that the relay holds.
+    pub(super) fn serves_at(&self, held: Tick) -> bool {
+        let was_serving = self.held.borrow().is_serving;
+        let (standing, now) = (self.standing.borrow(), self.clock.now());
+        standing.is_current(held, now) || was_serving && standing.may_catch_up(held, now)
     }
 
     /// Waits until the witness is current at `floor` or beyond, and gives its tick.
@@ -91,7 +143,7 @@ impl Relay {
 
     pub(super) fn has_lease(&self) -> bool {
         let has_lease = self.standing.borrow().pulse.as_ref().is_some_and(|it| it.has_lease);
-        has_lease && self.held().newest_tick().is_some_and(|newest| self.is_current_at(newest))
+        has_lease && self.is_current()
     }
 
     /// The question leaves after this call, so its answer covers every tick that was certified before.

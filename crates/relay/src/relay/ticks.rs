@@ -1,27 +1,31 @@
 //! Loads the scenes of one certified tick, and then takes tick after tick.
 //!
-//! A tick and its certificate are asked for together. The tick usually comes first, and is made ready while the witnesses
-//! still sign. If the certificate then names another header, that tick is dropped and the certified one is asked for.
-//! Ticks that the relay has missed are asked for many at a time.
+//! No request waits for the answer to the one before, so a slow round trip makes ticks late, but never ever later. The
+//! next certificates are asked for in advance, and each that comes has the tick after it asked for.
+//!
+//! A tick usually comes before its certificate, and is made ready while the witnesses still sign. If the certificate
+//! then names another header, that tick is dropped and the certified one is asked for.
 
-use super::{PATIENCE, Relay};
+use super::{PATIENCE, Relay, bases::Bases};
 use crate::{
     held::{Held, Outcome, Shown},
     news::News,
-    wire::{Awaited, Ids, Proved, Request, SCENE_PARTS},
+    wire::{Awaited, Ids, Next, Proved, Request, SCENE_PARTS},
     work::on,
 };
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::{
-    StreamExt, TryFutureExt, TryStreamExt,
-    future::try_join,
+    StreamExt, TryStreamExt,
+    future::{ok, try_join},
     stream::{self, FuturesUnordered},
 };
-use hollowmere_gateway::{Proofs, Recent, Ticks};
-use hollowmere_protocol::{Certified, Hash, Tick};
+use hollowmere_gateway::{LAG_USUAL_MAX, Proofs, Recent, Ticks};
+use hollowmere_protocol::{Certified, EntityId, Header, Tick};
 use hollowmere_state::Scenery;
-use std::{sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
 
 /// For all scenes of the largest world, over a slow link.
 const LOADING_MAX: Duration = Duration::from_secs(120);
@@ -29,8 +33,15 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// Loading costs the witness a second of a core, so one whose bytes are false is not asked again at once.
 const PAUSE_AFTER_FALSE: Duration = Duration::from_secs(2);
 
-/// The witness's log of 1,024 ticks then takes 64 round trips.
-pub const MISSED_AT_ONCE: usize = 16;
+/// So many ticks, and as many certificates, may be asked for. The witness's log of 1,024 then takes 64 round trips.
+pub const AT_ONCE: usize = 16;
+
+/// What a tick is asked for with.
+struct Order {
+    after: Header,
+    ids: Vec<EntityId>,
+    base: Vec<EntityId>,
+}
 
 /// Why there is no next tick.
 enum Gap {
@@ -46,12 +57,7 @@ impl Relay {
         loop {
             let newest = self.held().newest().cloned();
             let step = match newest {
-                Some(newest) => {
-                    match self.last_missed().filter(|&it| it > newest.certified().tick()) {
-                        Some(last) => self.catch_up(newest, last).await,
-                        None => self.advance(newest).await,
-                    }
-                }
+                Some(newest) => self.take_ticks(newest).await.map(|never| match never {}),
                 None => self.load(floor).await,
             };
             self.upcoming.send_replace(None);
@@ -109,79 +115,106 @@ impl Relay {
         self.standing.borrow().witness_tick()?.checked_sub(Recent::TICKS_MAX as u64)
     }
 
-    async fn catch_up(&self, mut shown: Arc<Shown>, last: Tick) -> Result<(), Gap> {
-        let ask = |tick| {
-            // The witness needs `previous` only for a tick that is not certified yet.
-            let request = move || {
-                let (ids, base) = Default::default();
-                (Request::Next { tick, previous: Hash::EMPTY, ids, base }, ())
-            };
-            try_join(self.certificate(tick), self.await_tick(request))
+    async fn take_ticks(&self, mut last: Arc<Shown>) -> Result<Infallible, Gap> {
+        let (first, bases) = (
+            last.certified().header,
+            Mutex::new(Bases::new(last.certified().tick(), last.outcome.followed_ids())),
+        );
+        // No more certificates wait than ticks do.
+        let ((proved, mut certificates), (came, mut ticks)) =
+            (mpsc::unbounded_channel(), mpsc::channel(1));
+        let ask = async {
+            let proofs = stream::iter(first.tick.next().through(Tick::MAX));
+            let headers =
+                proofs.map(|tick| self.certificate(tick)).buffered(AT_ONCE).map_ok(|it| {
+                    let header = it.0.header;
+                    let _ = proved.send((it, self.clock.now()));
+                    header
+                });
+            let asked = stream::once(ok(first)).chain(headers);
+            let asked = asked.map_ok(|after| self.next(self.order(after, &mut bases.lock())));
+            let pass_on = async |next| came.send(next).await.map_err(|_| Gap::Silence);
+            asked.try_buffered(AT_ONCE).try_for_each(pass_on).await?;
+            Err::<Infallible, _>(Gap::Gone)
         };
-        let missed = stream::iter(shown.certified().tick().next().through(last));
-        let mut missed = missed.map(ask).buffered(MISSED_AT_ONCE);
-        while let Some(((certified, oldest), (next, ()))) = missed.try_next().await? {
-            let threads = self.workers.feed.clone();
-            let outcome = on(&self.workers.feed, move || shown.next(next, Vec::new(), &threads));
-            let next = outcome.await.and_then(|outcome| Shown::new(outcome, &certified));
-            self.show(next.ok_or(Gap::False)?, oldest);
-            shown = self.held().newest().expect("it was just shown").clone();
-        }
-        Ok(())
+        let apply = async {
+            while let Some((order, next)) = ticks.recv().await {
+                let base = last.outcome.followed_ids();
+                let ahead = self.apply(&last, &order, next, &bases).await;
+                if ahead.is_none() && order.base == base {
+                    return Err(Gap::False);
+                }
+                let ((certified, oldest), proved_at) =
+                    certificates.recv().await.ok_or(Gap::Silence)?;
+                let shown = match ahead.map(|outcome| Shown::new(outcome, &certified)) {
+                    Some(Some(shown)) => shown,
+                    undone => {
+                        self.counters.lock().ticks_undone += u64::from(undone.is_some());
+                        let (order, next) = self.next(Order { base: base.into(), ..order }).await?;
+                        let outcome = self.apply(&last, &order, next, &bases).await;
+                        outcome.and_then(|it| Shown::new(it, &certified)).ok_or(Gap::False)?
+                    }
+                };
+                let (tick, after_certificate) = (certified.tick(), self.clock.now() - proved_at);
+                tracing::debug!(%tick, ?after_certificate, lag = ?self.lag(), "feed");
+                self.show(shown, oldest);
+                self.upcoming.send_replace(None);
+                last = self.held().newest().expect("it was just shown").clone();
+            }
+            Err::<Infallible, _>(Gap::Silence)
+        };
+        try_join(ask, apply).await.map(|(never, _)| never)
     }
 
-    async fn advance(&self, last: Arc<Shown>) -> Result<(), Gap> {
-        let tick = last.certified().tick().next();
-        let certificate = self.certificate(tick).map_ok(|it| (it, self.clock.now()));
-        let (((certified, oldest), proved_at), outcome) =
-            try_join(certificate, self.next(&last)).await?;
-        tracing::debug!(%tick, after_certificate = ?(self.clock.now() - proved_at), "feed");
-        let shown = match Shown::new(outcome, &certified) {
-            Some(shown) => shown,
-            None => {
-                self.counters.lock().ticks_undone += 1;
-                Shown::new(self.next(&last).await?, &certified).ok_or(Gap::False)?
-            }
-        };
-        self.show(shown, oldest);
-        Ok(())
+    fn order(&self, after: Header, bases: &mut Bases) -> Order {
+        let is_missed = Some(after.tick.next()) <= self.last_missed();
+        let wanted = if is_missed { Vec::new() } else { self.followed.lock().ids() };
+        let (ids, base) = bases.ask_next(wanted);
+        Order { after, ids, base }
     }
 
     /// With the oldest tick that the witness has in memory.
     async fn certificate(&self, tick: Tick) -> Result<(Certified, Tick), Gap> {
-        let request = || (Request::Certificate { tick, epoch: self.epoch() }, ());
-        let (Proved { certificate, handovers, oldest }, ()) = self.await_tick(request).await?;
+        let request = || Request::Certificate { tick, epoch: self.epoch() };
+        let Proved { certificate, handovers, oldest } = self.await_tick(request).await?;
         self.learn(handovers);
         let founding = self.founding.clone();
         let certified = on(&self.workers.feed, move || certificate.verify(&founding).ok()).await;
         Ok((certified.filter(|it| it.tick() == tick).ok_or(Gap::False)?, oldest))
     }
 
-    async fn next(&self, last: &Arc<Shown>) -> Result<Outcome, Gap> {
-        let header = last.certified().header;
-        let request = || {
-            let (ids, base) = (self.followed.lock().ids(), last.outcome.followed.as_ref());
-            let base = base.map(|base| Ids::new(base.ids())).unwrap_or_default();
-            let (tick, previous) = (header.tick.next(), header.state_hash());
-            (Request::Next { tick, previous, ids: Ids::new(&ids), base }, ids)
-        };
-        let (next, ids) = self.await_tick(request).await?;
-        let (last, threads) = (last.clone(), self.workers.feed.clone());
-        let outcome = on(&self.workers.feed, move || last.next(next, ids, &threads)).await;
-        let outcome = outcome.ok_or(Gap::False)?;
-        self.upcoming.send_replace(Some(outcome.clone().into()));
-        Ok(outcome)
+    async fn next(&self, order: Order) -> Result<(Order, Next), Gap> {
+        let Order { after, ids, base } = &order;
+        let (tick, previous) = (after.tick.next(), after.state_hash());
+        let request = || Request::Next { tick, previous, ids: Ids::new(ids), base: Ids::new(base) };
+        let next = self.await_tick(request).await?;
+        Ok((order, next))
     }
 
-    /// Asks until the tick has come. Also gives what `request` gave with the request that was answered.
-    async fn await_tick<T: BorshDeserializeBounded, U>(
+    /// `None` if the tick does not fit its header, as when it was asked for with another base than `last` has.
+    async fn apply(
         &self,
-        request: impl Fn() -> (Request, U),
-    ) -> Result<(T, U), Gap> {
+        last: &Arc<Shown>,
+        order: &Order,
+        next: Next,
+        bases: &Mutex<Bases>,
+    ) -> Option<Outcome> {
+        let (last, ids, threads) = (last.clone(), order.ids.clone(), self.workers.feed.clone());
+        let outcome = on(&self.workers.feed, move || last.next(next, ids, &threads)).await?;
+        let came = outcome.followed.as_ref().map(|extract| extract.ids());
+        bases.lock().handle_extract(order.after.tick.next(), &order.ids, came);
+        self.upcoming.send_replace(Some(outcome.clone().into()));
+        Some(outcome)
+    }
+
+    /// Asks until the tick has come.
+    async fn await_tick<T: BorshDeserializeBounded>(
+        &self,
+        request: impl Fn() -> Request,
+    ) -> Result<T, Gap> {
         loop {
-            let (request, with) = request();
-            match self.ask(request, PATIENCE).await.ok_or(Gap::Silence)? {
-                Awaited::Here(answer) => return Ok((answer, with)),
+            match self.ask(request(), PATIENCE).await.ok_or(Gap::Silence)? {
+                Awaited::Here(answer) => return Ok(answer),
                 Awaited::NotYet => {}
                 Awaited::Gone => return Err(Gap::Gone),
             }
@@ -189,10 +222,11 @@ impl Relay {
     }
 
     fn show(&self, shown: Shown, oldest: Tick) {
-        let (is_current, mut retired) = (self.is_current_at(shown.certified().tick()), Vec::new());
+        let (tick, mut retired) = (shown.certified().tick(), Vec::new());
+        let (is_serving, is_late) = (self.serves_at(tick), self.lag() > LAG_USUAL_MAX);
         self.held.send_modify(|held| {
             let held: &mut Held = Arc::make_mut(held);
-            (retired, held.is_current) = (held.push(shown, oldest), is_current);
+            (retired, held.is_serving) = (held.push(shown, oldest, is_late), is_serving);
         });
         self.workers.errands.spawn(move || drop(retired));
     }

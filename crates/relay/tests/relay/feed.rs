@@ -188,3 +188,40 @@ async fn the_relay_of_a_witness_without_a_lease_says_that_it_waits() {
         relayed.until(|it| it.phase == phase).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_is_behind_keeps_its_streams_and_puts_newcomers_in_line() {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    let mut direct = witness.stream(&witness.serving, Follow::Citizen(4), None).await;
+    let mut stream = witness.stream(&relayed.serving, Follow::Citizen(4), None).await;
+    for _ in 0..3 {
+        assert_eq!(frames(&mut stream).await, frames(&mut direct).await);
+        witness.advance(&relayed).await;
+    }
+    assert_eq!(frames(&mut stream).await, frames(&mut direct).await);
+
+    let (held_back, mut sent) = (relayed.tap.tick_gate.write().await, Vec::new());
+    for _ in 0..5 {
+        witness.certify(witness.bustle());
+        sent.push(frames(&mut direct).await);
+    }
+    relayed.until(|it| it.phase == Phase::CatchingUp).await;
+    for after in [None, Some(Tick(1))] {
+        // A hello in a moment of silence, on a busy machine, is told that the relay is not ready.
+        let hello = async || witness.stream(&relayed.serving, Follow::Citizen(5), after).await;
+        let mut reply = Some(Reply::Goodbye(Goodbye::NotReady));
+        for _ in 0..20 {
+            if reply == Some(Reply::Goodbye(Goodbye::NotReady)) {
+                reply = hello().await.reply().await;
+            }
+        }
+        assert!(matches!(reply, Some(Reply::Wait(_))), "{reply:?}");
+    }
+    assert_eq!(get(&relayed.serving, "/v1/ticks/newest").await.0, 503);
+    drop(held_back);
+    for sent in sent {
+        assert_eq!(frames(&mut stream).await, sent);
+    }
+    assert!(*relayed.tap.ticks_at_once.lock() >= 4);
+}
