@@ -1,6 +1,6 @@
 # A relay repeated its follower's lie
 
-**Fixed** for all that players ask. A relay checks its follower's ticks, receipts, pages of actions and fates as a client would, and asks its witness if one is false. Found by a tester (model).
+**Fixed.** A relay checks its follower's ticks, receipts, pages of actions and fates as a client would, and asks its witness if one is false. Found by a tester (model).
 
 **How it showed.** A proxy under `follow` changed a root in each certificate. The relay served that certificate for `/v1/ticks/3/receipts/0`. The Python client dropped the honest relay as a liar, and went elsewhere. By reading, a follower of another world was enough.
 
@@ -12,8 +12,15 @@
 
 **Test.** `a_follower_s_true_proof_spares_the_witness_and_a_false_one_reaches_no_player` in `crates/relay/tests/relay/followers.rs` grew out of the expected failure, so its case of a changed certificate was seen failing. Two tests had taken made-up text for a follower's answer, and now use true ones.
 
+## Records and snapshots
+
+These went on passing unchecked, and the node that asked then shunned the relay. A piece of a record or a block of a state proves nothing alone, so the relay would have had to follow each download.
+They now always come from the witness, and the code that let a follower stand in for it is gone.
+
+**Cost.** A node that reads history or a snapshot through a relay uses the witness's link, up to `follower_mb_per_s`, as it does where the relay has no follower. To spare a witness that, publish the follower's own URL.
+
+**Test.** `a_follower_s_false_record_or_snapshot_reaches_no_node` was the expected failure, and now also has two parts of a snapshot. The test that a follower's made-up record and page were passed on is deleted.
+
 ## What remains
 
-- The words for a verb or an outcome are not checked, since a relay has no rules. No client goes by them.
-- Records of history and parts of snapshots still pass unchecked. A piece of a record or a block of a state proves nothing alone, so the relay would have to follow each download. The node that asked checks them, and then shuns the relay.
-  `known_issue_a_follower_s_false_record_reaches_no_node` is expected to fail.
+The words for a verb or an outcome are not checked, since a relay has no rules, and an index's hints have no proof. No client goes by the words, and a hint only says where to look.

@@ -1,4 +1,4 @@
-//! A relay's link to its witness, and the followers that spare the witness strangers' reads of history.
+//! A relay's link to its witness, and the followers that spare the witness strangers' lookups of old ticks.
 
 use std::{pin::pin, time::Duration};
 

@@ -1,7 +1,7 @@
 //! HTTP requests that need the state or history, neither of which a relay has. Each goes to the witness in its player's name.
 //!
-//! A follower spares the witness only what cannot change: a tick's record, a part of a snapshot, a settled fate. It may be
-//! behind, young or cut off, so what it lacks, and what it says of itself, is never the answer.
+//! A follower spares the witness only what the relay can check, since whoever gets a false answer shuns the relay. A piece
+//! of a record or of a snapshot proves nothing alone. What the follower lacks, or says of itself, is never the answer.
 
 use super::{
     Relay,
@@ -11,10 +11,8 @@ use crate::{
     Topic,
     work::{on, within},
 };
-use hollowmere_gateway::{Lookup, LookupAnswer, Origin, Sender, Ticks, json};
-use hollowmere_history::stand_in;
+use hollowmere_gateway::{Lookup, LookupAnswer, Origin, Sender, json};
 use hollowmere_protocol::{Tick, api::Reason, decode, encode};
-use hollowmere_state::catch_up;
 use serde::de::DeserializeOwned;
 use std::{net::IpAddr, sync::Once, time::Duration};
 
@@ -42,23 +40,6 @@ impl Relay {
 
     async fn settled_by_follower(&self, lookup: &Lookup) -> Option<LookupAnswer> {
         match &*lookup.path {
-            "/v1/peer/history" => {
-                let newest = self.held().newest_tick()?;
-                let body = stand_in::request(&lookup.body, newest)?;
-                let answer = self.ask_follower(&Lookup { body, ..lookup.clone() }).await?;
-                Some(LookupAnswer { body: stand_in::answer(&answer.body, newest)?, ..answer })
-            }
-            // A state's parts are the same at every node that has it, so the two can share a download.
-            "/v1/peer/snapshot" => {
-                use catch_up::{Answer, Request};
-                decode(&lookup.body).ok().filter(|it| !matches!(it, Request::Ticks { .. }))?;
-                self.ask_follower(lookup).await.filter(|answer| match decode(&answer.body) {
-                    Ok(Answer::Top { .. }) => true,
-                    Ok(Answer::Blocks(blocks)) => !blocks.is_empty(),
-                    Ok(Answer::Pages(all)) => !all.is_empty() && all.iter().all(Option::is_some),
-                    Ok(Answer::Ticks(_) | Answer::Gone) | Err(_) => false,
-                })
-            }
             // No witness keeps an index, and an index's hints say which ticks they cover.
             path if path.starts_with("/v1/index/") => self.ask_follower(lookup).await,
             path => self.proved_by_follower(Question::of(path)?, lookup).await,

@@ -67,17 +67,8 @@ async fn what_a_follower_lacks_or_says_of_itself_is_asked_of_the_witness() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn what_a_follower_has_spares_the_witness() {
+async fn a_follower_answers_for_its_index() {
     let (_witness, relayed) = at_tick_5().await;
-    follower_says(&relayed, history_answer(2, &["a record"]));
-    let answer = post(&relayed.serving, "history", &history_request(Tick(2), 1)).await.1;
-    assert_eq!(answer, history_answer(5, &["a record"]), "with the relay's newest tick");
-
-    let pages = encode(&Answer::Pages(vec![Some("a page".into())]));
-    follower_says(&relayed, pages.clone());
-    let request = encode(&Request::Pages { tick: None, names: vec![] });
-    assert_eq!(post(&relayed.serving, "snapshot", &request).await.1, pages);
-
     for is_kept in [false, true] {
         let index =
             |others: &[&str]| json!({ "is_kept": is_kept, "covered": null, "others": others });
@@ -187,10 +178,25 @@ async fn a_follower_s_true_proof_spares_the_witness_and_a_false_one_reaches_no_p
 
 /// journal/bugs/relay-repeats-its-followers-lie.md
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the relay repeats the lie")]
-async fn known_issue_a_follower_s_false_record_reaches_no_node() {
-    let (_witness, relayed) = at_tick_5().await;
-    follower_says(&relayed, history_answer(5, &["a lie"]));
-    let answer = post(&relayed.serving, "history", &history_request(Tick(2), 1)).await.1;
-    assert_ne!(answer, history_answer(5, &["a lie"]), "the relay repeats the lie");
+async fn a_follower_s_false_record_or_snapshot_reaches_no_node() {
+    let (witness, relayed) = at_tick_5().await;
+    let (tick, blocks) = (Tick(5), Vec::new());
+    let pages = Request::Pages { tick: None, names: vec![] };
+    for (topic, request, lie) in [
+        ("history", history_request(Tick(2), 1), history_answer(5, &["a lie"])),
+        ("snapshot", encode(&pages), encode(&Answer::Pages(vec![Some("a lie".into())]))),
+        (
+            "snapshot",
+            encode(&Request::Blocks { tick, salt: 0, blocks }),
+            encode(&Answer::Blocks(vec![vec![]])),
+        ),
+    ] {
+        follower_says(&relayed, lie);
+        let answer = post(&relayed.serving, topic, &request).await;
+        assert_eq!(
+            answer,
+            post(&witness.serving, topic, &request).await,
+            "the relay repeats the lie"
+        );
+    }
 }
