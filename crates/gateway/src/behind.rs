@@ -3,8 +3,10 @@
 //! Streams read only the [`Feed`], which both have. The door, history and most of HTTP need the state, so a relay passes
 //! those on to its [`Upstream`].
 
-use crate::{Feed, Gateway, Lookup, LookupAnswer, OwnPast, Recent, Refusals, Sender, Source};
-use futures::future::BoxFuture;
+use crate::{
+    Feed, Gateway, Lookup, LookupAnswer, OwnPast, Recent, Refusals, Searched, Sender, Source,
+};
+use futures::{FutureExt, future::BoxFuture};
 use hollowmere_host::watch;
 use hollowmere_protocol::{Action, Certified, EntityId, Founding, Tick, WitnessId, api::Reason};
 use std::sync::Arc;
@@ -21,6 +23,16 @@ pub trait Upstream: Send + Sync {
         citizen: Option<EntityId>,
         sender: &'a Sender,
     ) -> BoxFuture<'a, Option<OwnPast>>;
+
+    /// The same for a tick that matters only if the citizen has receipts in it.
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        self.read_past(tick, Some(citizen), sender).map(Searched::Read).boxed()
+    }
 
     fn look_up<'a>(
         &'a self,

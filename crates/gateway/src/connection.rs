@@ -1,10 +1,10 @@
 //! A real player's connection: a WebSocket, and the gateway's limits on what is asked through it.
 
 use crate::{
-    Connection, Ended, Following, Gateway, Message, OwnPast, Refusals, Sender, clock::now,
-    converse, limits::PATIENCE, named::Naming, occupancy::Visitor, socket::Socket,
+    Connection, Ended, Following, Gateway, Message, OwnPast, Refusals, Searched, Sender,
+    clock::now, converse, limits::PATIENCE, named::Naming, occupancy::Visitor, socket::Socket,
 };
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use hollowmere_host::Budget;
 use hollowmere_protocol::{
     Action, EntityId, Tick,
@@ -145,6 +145,18 @@ impl Connection for Player {
                 Some(OwnPast::new(&*gateway.read_paid_past(origin, tick).await?, citizen))
             });
             task.join_next().await?.ok()?
+        })
+    }
+
+    fn search_past(&self, tick: Tick, citizen: EntityId) -> BoxFuture<'static, Searched> {
+        if self.gateway.upstream().is_none() {
+            return self.read_past(tick, Some(citizen)).map(Searched::Read).boxed();
+        }
+        let (gateway, visitor) = (self.gateway.clone(), self.visitor.clone());
+        Box::pin(async move {
+            gateway.old_ticks.pay(&visitor, 1).await;
+            let (upstream, sender) = (gateway.upstream().expect("it is a relay"), &visitor.sender);
+            gateway.in_turn(sender.origin, tick, upstream.search_past(tick, citizen, sender)).await
         })
     }
 

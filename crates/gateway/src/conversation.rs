@@ -4,8 +4,8 @@ mod inquiries;
 mod waits;
 
 use crate::{
-    Delivery, Following, Frame, Interest, LAG_MAX, OwnPast, Place, Question, Refusals, Sender,
-    Session, Wire,
+    Delivery, Following, Frame, Interest, LAG_MAX, OwnPast, Place, Question, Refusals, Searched,
+    Sender, Session, Wire,
     delivery::{Errand, News, Stream},
     limits::PATIENCE,
     session::{answer_to_action, read_request},
@@ -60,6 +60,11 @@ pub trait Connection: Send {
         citizen: Option<EntityId>,
     ) -> BoxFuture<'static, Option<OwnPast>>;
 
+    /// The same for a tick that matters only if the citizen has receipts in it.
+    fn search_past(&self, tick: Tick, citizen: EntityId) -> BoxFuture<'static, Searched> {
+        self.read_past(tick, Some(citizen)).map(Searched::Read).boxed()
+    }
+
     /// Counts so much of the gateway's memory against this connection, until the result is dropped.
     fn hold(&self, _bytes: usize) -> Following {
         None
@@ -113,7 +118,7 @@ struct Conversation<'a, C> {
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
     refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
     doubted: Doubted,
-    reading: Reading<STREAM_READS_MAX>,
+    reading: Reading<Option<OwnPast>, STREAM_READS_MAX>,
     /// The tick from history that the stream waits for.
     awaited: Option<Tick>,
     /// `None` until the first question, since most streams never ask one.

@@ -67,7 +67,7 @@ pub use http::{
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use search::{Search, standing};
+pub use search::{Search, Searched, standing};
 pub use server::{Config, Gateway, Load, Serving, Spectators};
 pub use session::{LeanScenes, Next, OwnPast, Question, Session};
 pub use source::*;

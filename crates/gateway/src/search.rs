@@ -12,6 +12,17 @@ use std::ops::RangeInclusive;
 
 /// An answer ends with the tick that makes it this long.
 const ANSWER_BYTES: usize = 48 << 10;
+/// A relay proves every so many ticks without receipts, so that a late answer can say how far the search has come.
+const PROOF_EVERY: u64 = 32;
+
+/// What a search has learned of one tick.
+#[allow(clippy::large_enum_variant, reason = "a search holds only a few")]
+pub enum Searched {
+    /// `None` if history lacks the tick.
+    Read(Option<OwnPast>),
+    /// By the word of a relay's witness, the citizen has no receipt there.
+    Nothing,
+}
 
 pub struct Search {
     citizen: EntityId,
@@ -21,8 +32,10 @@ pub struct Search {
     through: Tick,
     found: Vec<Recalled>,
     found_bytes: usize,
-    /// The last tick that was read, unless it is in `found`.
+    /// The last tick that was proved, unless it is in `found`.
     passed: Option<Recalled>,
+    /// Whether the tick before `next` was passed without a proof.
+    has_skipped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,6 +66,7 @@ impl Search {
             found,
             found_bytes,
             passed,
+            has_skipped: false,
         })
     }
 
@@ -71,6 +85,25 @@ impl Search {
         Some(self.next..=self.through)
     }
 
+    /// Whether the answer may need this tick although it has no receipts.
+    pub(crate) fn needs_proof(&self, tick: Tick) -> bool {
+        self.kind == Kind::EveryTick || tick == self.through || tick.0.is_multiple_of(PROOF_EVERY)
+    }
+
+    /// As [`Self::handle_read`]. The same tick, or the one before, may be wanted next.
+    pub(crate) fn handle_searched(&mut self, searched: Searched) -> Option<Reply> {
+        match searched {
+            // It was read for an earlier search.
+            Searched::Nothing if self.needs_proof(self.next) => {}
+            Searched::Nothing => (self.next, self.has_skipped) = (self.next + 1, true),
+            Searched::Read(None) if self.has_skipped => {
+                (self.next, self.through, self.has_skipped) = (self.next - 1, self.next - 1, false);
+            }
+            Searched::Read(past) => return self.handle_read(past),
+        }
+        None
+    }
+
     /// Takes the first of those. Returns the answer, which ends the search.
     pub fn handle_read(&mut self, past: Option<OwnPast>) -> Option<Reply> {
         let Some(recalled) = past.and_then(OwnPast::into_recalled) else {
@@ -78,7 +111,7 @@ impl Search {
         };
         assert_eq!(recalled.certificate.header.tick, self.next, "ticks are read in order");
         self.next += 1;
-        self.passed = None;
+        (self.passed, self.has_skipped) = (None, false);
         if recalled.receipts.receipts.is_empty() && self.kind != Kind::EveryTick {
             self.passed = Some(recalled);
         } else {

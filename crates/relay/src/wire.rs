@@ -5,8 +5,8 @@ use bytes::Bytes;
 use hollowmere_gateway::Summary;
 use hollowmere_network::links::followers::FEED_BYTES_MAX;
 use hollowmere_protocol::{
-    Certificate, ENTITY_DEPTH, EntityId, Epoch, Handover, Hash, Header, Tick, api::Reason, decode,
-    encode,
+    Certificate, ENTITY_DEPTH, EntityId, Epoch, Handover, Hash, Header, ReceiptsProof, Tick,
+    api::Reason, decode, encode,
 };
 
 /// The most entities that one request names.
@@ -56,13 +56,18 @@ pub enum Request {
     Scenes { tick: Tick, part: u32 },
     /// `Option<Bytes>`: an [`Extract`](crate::extract::Extract) of a certified tick.
     Extract { tick: Tick, ids: Ids, has_receipts: bool },
-    /// `Option<(Certificate, Vec<ReceiptsProof>)>`, from history.
+    /// `Option<Recalled>`, from history.
     Receipts { tick: Tick, ids: Ids },
     /// `Option<Vec<Hash>>`.
     PageHashes { tick: Tick, id: EntityId },
     /// `Option<Bytes>`.
     Page { tick: Tick, id: EntityId, number: u32 },
+    /// `Option<Option<(Ids, Recalled)>>`: as [`Self::Receipts`] for `ids`, and for those of `searched` who have receipts.
+    /// `Some(None)` if that is nobody. A witness of 0.2.0 refuses it.
+    Search { tick: Tick, ids: Ids, searched: Ids },
 }
+
+pub type Recalled = (Certificate, Vec<ReceiptsProof>);
 
 /// The witness's word on itself.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -122,6 +127,13 @@ impl Ids {
         });
         ids.collect()
     }
+}
+
+pub fn rising(ids: impl Iterator<Item = EntityId>) -> Vec<EntityId> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids.dedup();
+    ids
 }
 
 pub fn is_in_tree(id: EntityId) -> bool {

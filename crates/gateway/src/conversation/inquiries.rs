@@ -4,7 +4,7 @@
 //! for the link.
 
 use super::{Connection, if_any, waits::Reading};
-use crate::{Delivery, Following, OwnPast, Search, Sender, limits::PATIENCE, standing};
+use crate::{Delivery, Following, OwnPast, Search, Searched, Sender, limits::PATIENCE, standing};
 use futures::{
     FutureExt,
     future::{BoxFuture, ready},
@@ -24,7 +24,7 @@ pub(super) struct Inquiries<'a> {
     standing: Option<BoxFuture<'a, Option<Reply>>>,
     search: Option<Search>,
     /// Outlasts a search, since the next most likely goes on where that one has ended.
-    reading: Reading<READS_MAX>,
+    reading: Reading<Searched, READS_MAX>,
     /// Until the search is late, or its first tick may exist, or no next search is expected any more.
     timer: Option<BoxFuture<'static, ()>>,
     is_late: bool,
@@ -52,19 +52,22 @@ impl<'a> Inquiries<'a> {
     pub fn go_on(&mut self, delivery: &'a Delivery, connection: &impl Connection) {
         let Some(search) = self.search.as_mut().filter(|_| self.answer.is_none()) else { return };
         let (recent, citizen) = (delivery.feed.ticks(), search.citizen());
-        let read = |tick| match OwnPast::in_memory(&*recent, tick, citizen) {
-            Some(past) => ready(Some(past)).boxed(),
-            None => connection.read_past(tick, Some(citizen)),
-        };
         let reply = loop {
             let Some(ticks) = search.wanted(&*recent) else {
                 self.timer.get_or_insert_with(|| delivery.clock.sleep(SEARCH_TIME));
                 break None;
             };
+            let read = |tick| match OwnPast::in_memory(&*recent, tick, citizen) {
+                Some(past) => ready(Searched::Read(Some(past))).boxed(),
+                None if search.needs_proof(tick) => {
+                    connection.read_past(tick, Some(citizen)).map(Searched::Read).boxed()
+                }
+                None => connection.search_past(tick, citizen),
+            };
             self.reading.want(Some(citizen), &ticks, read);
             match self.reading.take(Some(citizen), *ticks.start()) {
                 Some(past) => {
-                    if let Some(reply) = search.handle_read(past) {
+                    if let Some(reply) = search.handle_searched(past) {
                         break Some(reply);
                     }
                     self.timer.get_or_insert_with(|| delivery.clock.sleep(SEARCH_TIME));

@@ -1,6 +1,6 @@
 //! What a conversation waits for while it goes on listening.
 
-use crate::{Feed, OwnPast, door::rests_on_a_tick};
+use crate::{Feed, door::rests_on_a_tick};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hollowmere_protocol::{EntityId, Tick, api::Reply};
 use std::{
@@ -42,23 +42,28 @@ impl Doubted {
 ///
 /// History and relays serve all open reads in sweeps. A reader that asked for each tick only once it had the one before
 /// would be passed by every sweep.
-#[derive(Default)]
-pub(super) struct Reading<const OPEN_MAX: usize> {
+pub(super) struct Reading<T, const OPEN_MAX: usize> {
     /// With the result, once there is one.
-    wanted: BTreeMap<Key, Option<Option<OwnPast>>>,
+    wanted: BTreeMap<Key, Option<T>>,
     /// A read that is no longer wanted goes on, and counts. So a change of mind brings no more work.
-    open: FuturesUnordered<BoxFuture<'static, (Key, Option<OwnPast>)>>,
+    open: FuturesUnordered<BoxFuture<'static, (Key, T)>>,
 }
 
 type Key = (Option<EntityId>, Tick);
 
-impl<const OPEN_MAX: usize> Reading<OPEN_MAX> {
+impl<T, const OPEN_MAX: usize> Default for Reading<T, OPEN_MAX> {
+    fn default() -> Self {
+        Self { wanted: BTreeMap::new(), open: FuturesUnordered::new() }
+    }
+}
+
+impl<T: 'static, const OPEN_MAX: usize> Reading<T, OPEN_MAX> {
     /// Forgets all other ticks. Calls `read` for the first of these that are not being read already.
     pub fn want(
         &mut self,
         citizen: Option<EntityId>,
         ticks: &RangeInclusive<Tick>,
-        mut read: impl FnMut(Tick) -> BoxFuture<'static, Option<OwnPast>>,
+        mut read: impl FnMut(Tick) -> BoxFuture<'static, T>,
     ) {
         let last = ticks.start().saturating_add(OPEN_MAX as u64 - 1).min(*ticks.end());
         let near = *ticks.start()..=last;
@@ -80,7 +85,7 @@ impl<const OPEN_MAX: usize> Reading<OPEN_MAX> {
     }
 
     /// What history gave for this tick, if its read has ended.
-    pub fn take(&mut self, citizen: Option<EntityId>, tick: Tick) -> Option<Option<OwnPast>> {
+    pub fn take(&mut self, citizen: Option<EntityId>, tick: Tick) -> Option<T> {
         self.wanted.get(&(citizen, tick))?.as_ref()?;
         self.wanted.remove(&(citizen, tick))?
     }

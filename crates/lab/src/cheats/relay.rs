@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
     Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast, Proofs,
-    Refusals, Sender, Summary, Ticks, Upstream, View,
+    Refusals, Searched, Sender, Summary, Ticks, Upstream, View,
 };
 use hollowmere_protocol::{
     Action, Area, Certified, CrowdMeter, EntityId, EntityProof, Founding, Hash, Header, Receipt,
@@ -100,6 +100,16 @@ impl Upstream for CheatingRelay {
         // Another citizen's proof of no receipt is the nearest that it has to one for this citizen.
         let asked = citizen.map(|citizen| citizen ^ u32::from(self.does(RelayHarm::Lie)));
         Upstream::read_past(&*self.relay, tick, asked, sender)
+    }
+
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        let asked = citizen ^ u32::from(self.does(RelayHarm::Lie));
+        Upstream::search_past(&*self.relay, tick, asked, sender)
     }
 
     fn look_up<'a>(

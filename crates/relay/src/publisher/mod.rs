@@ -10,13 +10,18 @@ use crate::{
     Workers,
     extract::{Extract, Since},
     news::News,
-    wire::{Awaited, IDS_MAX, Ids, Next, Proved, Pulse, Request, SCENE_PARTS, is_in_tree},
+    wire::{
+        Awaited, IDS_MAX, Ids, Next, Proved, Pulse, Recalled, Request, SCENE_PARTS, is_in_tree,
+        rising,
+    },
     work::{on, within},
 };
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::join};
-use hollowmere_gateway::{Clock, Feed, Recent, SavedTick, Source, StateFeed, Summary, Ticks};
+use hollowmere_gateway::{
+    Clock, Feed, Recent, SavedTick, Source, StateFeed, Summary, TickReceipts, Ticks,
+};
 use hollowmere_host::Budget;
 use hollowmere_network::Uplink;
 use hollowmere_protocol::{EntityId, Epoch, Handover, Hash, Tick, decode, encode};
@@ -251,12 +256,19 @@ impl Subscriber {
                 let ids = read(ids)?;
                 let (turn, past) =
                     (self.pay(&self.receipts, ids.len()).await, source.past(tick).await);
-                let prove = move || {
+                Answer::errand(&on(errands, move || Some(recall(&*past?, &ids))).await, turn)
+            }
+            Request::Search { tick, ids, searched } => {
+                let (mut ids, searched) = (read(ids)?, read(searched)?);
+                let turn = self.pay(&self.receipts, ids.len() + searched.len()).await;
+                let past = source.past(tick).await;
+                let search = move || {
                     let past = past?;
-                    let proofs = Vec::from_iter(ids.iter().map(|&id| past.receipts.prove(id)));
-                    Some((past.certified.certificate().clone(), proofs))
+                    ids.extend(searched.into_iter().filter(|&id| !past.receipts.of(id).is_empty()));
+                    let ids = rising(ids.into_iter());
+                    Some((!ids.is_empty()).then(|| (Ids::new(&ids), recall(&past, &ids))))
                 };
-                Answer::errand(&on(errands, prove).await, turn)
+                Answer::errand(&on(errands, search).await, turn)
             }
             Request::PageHashes { tick, id } if is_in_tree(id) => {
                 let (turn, saved) = (self.pay(&self.pages, 1).await, publisher.saved(tick));
@@ -280,6 +292,11 @@ impl Subscriber {
         }
         turn
     }
+}
+
+fn recall(past: &TickReceipts, ids: &[EntityId]) -> Recalled {
+    let proofs = ids.iter().map(|&id| past.receipts.prove(id));
+    (past.certified.certificate().clone(), proofs.collect())
 }
 
 async fn take(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {

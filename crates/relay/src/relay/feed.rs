@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
     Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast,
-    Refusals, Sender, Summary, Ticks, Upstream, news_of,
+    Refusals, Searched, Sender, Summary, Ticks, Upstream, news_of,
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, api::Reason};
 use std::{sync::Arc, time::Duration};
@@ -104,6 +104,15 @@ impl Upstream for Relay {
         sender: &'a Sender,
     ) -> BoxFuture<'a, Option<OwnPast>> {
         Box::pin(self.read_past(tick, citizen, sender))
+    }
+
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        Box::pin(self.search_past(tick, citizen, sender))
     }
 
     fn look_up<'a>(

@@ -3,7 +3,7 @@
 use super::{PATIENCE, Relay};
 use crate::{
     extract::Extract,
-    wire::{Ids, Request},
+    wire::{Ids, Request, rising},
     work::on,
 };
 use bytes::Bytes;
@@ -31,13 +31,6 @@ fn by_tick<T>(batch: Vec<T>, tick: impl Fn(&T) -> Tick) -> BTreeMap<Tick, Vec<T>
     let mut ticks = BTreeMap::<_, Vec<T>>::new();
     batch.into_iter().for_each(|item| ticks.entry(tick(&item)).or_default().push(item));
     ticks
-}
-
-pub(super) fn rising(ids: impl Iterator<Item = EntityId>) -> Vec<EntityId> {
-    let mut ids = Vec::from_iter(ids);
-    ids.sort_unstable();
-    ids.dedup();
-    ids
 }
 
 impl Relay {

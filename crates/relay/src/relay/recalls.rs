@@ -2,16 +2,18 @@
 //!
 //! The relay [sweeps](Sweeps) the wanted ticks as history does, and asks for each with all citizens who wait for it.
 //! So the witness rebuilds a tick once in a sweep, and has a few of the relay's requests at a time whatever streams do.
+//! A search gets no proof for a tick without receipts, since its player would not be sent that.
 
-use super::{Relay, fetches::rising};
+use super::Relay;
 use crate::{
-    wire::{Ids, Request},
+    wire::{Ids, Recalled, Request, rising},
     work::on,
 };
 use futures::{StreamExt, future::join_all, stream};
-use hollowmere_gateway::{Lookup, OwnPast, Proofs, Sender, Ticks, json};
+use hollowmere_gateway::{Lookup, OwnPast, Proofs, Searched, Sender, Ticks, json};
 use hollowmere_history::sweeps::{Age, Reader, Sweeps};
-use hollowmere_protocol::{Certificate, Certified, EntityId, ReceiptsProof, Tick, decode};
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::{Certified, EntityId, ReceiptsProof, Tick, decode};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, pin::pin, time::Duration};
 use tokio::sync::{Notify, oneshot};
@@ -23,19 +25,30 @@ const REQUEST_IDS_MAX: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(250);
 const CERTIFICATES_MAX: usize = 1_024;
+/// A witness that has not answered a search may be too old for it, and is asked for all proofs for so long.
+const PLAIN_TIME: Duration = Duration::from_secs(60);
 
 type Past = (Certified, ReceiptsProof);
+/// Is sent `None` if it searches, and the citizen has no receipts.
+type Waiter = Reader<Wish, Option<Past>>;
+
+#[derive(Clone, Copy)]
+struct Wish {
+    citizen: EntityId,
+    is_search: bool,
+}
 
 #[derive(Default)]
 pub struct Recalls {
-    sweeps: Mutex<Sweeps<EntityId, Past>>,
+    sweeps: Mutex<Sweeps<Wish, Option<Past>>>,
+    plain_until: Mutex<Instant>,
     pushed: Notify,
     /// The last that were checked, since a check takes a millisecond.
     certificates: Mutex<VecDeque<Certified>>,
 }
 
 impl Recalls {
-    fn push(&self, tick: Tick, readers: impl IntoIterator<Item = Reader<EntityId, Past>>) {
+    fn push(&self, tick: Tick, readers: impl IntoIterator<Item = Waiter>) {
         let mut sweeps = self.sweeps.lock();
         readers.into_iter().for_each(|reader| sweeps.push(tick, reader));
         self.pushed.notify_waiters();
@@ -55,16 +68,37 @@ impl Relay {
         {
             return Some(past);
         }
-        let (id, (answered, answer)) = (citizen.unwrap_or(0), oneshot::channel());
-        self.recalls.push(tick, [(id, answered)]);
-        let (certified, receipts) = match answer.await {
-            Ok(past) => past,
-            Err(_) => self.read_at_follower(tick, id, sender).await?,
-        };
+        let wish = Wish { citizen: citizen.unwrap_or(0), is_search: false };
+        let (certified, receipts) = self.await_sweep(tick, wish, sender).await??;
         Some(match citizen {
             Some(_) => OwnPast::with_receipts(certified, receipts),
             None => OwnPast::without_receipts(certified),
         })
+    }
+
+    pub(super) async fn search_past(
+        &self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &Sender,
+    ) -> Searched {
+        if let Some(past) = self.read_held(tick, citizen, sender).await {
+            return Searched::Read(Some(past));
+        }
+        match self.await_sweep(tick, Wish { citizen, is_search: true }, sender).await {
+            Some(None) => Searched::Nothing,
+            past => Searched::Read(past.flatten().map(|it| OwnPast::with_receipts(it.0, it.1))),
+        }
+    }
+
+    /// `None` if nobody has the tick.
+    async fn await_sweep(&self, tick: Tick, wish: Wish, sender: &Sender) -> Option<Option<Past>> {
+        let (answered, answer) = oneshot::channel();
+        self.recalls.push(tick, [(wish, answered)]);
+        match answer.await {
+            Ok(past) => Some(past),
+            Err(_) => self.read_at_follower(tick, wish.citizen, sender).await.map(Some),
+        }
     }
 
     async fn read_held(&self, tick: Tick, citizen: EntityId, sender: &Sender) -> Option<OwnPast> {
@@ -106,7 +140,7 @@ impl Relay {
         requests.for_each_concurrent(REQUESTS_MAX, |it| async { _ = self.recall(it).await }).await;
     }
 
-    async fn next_wanted(&self, age: Age) -> (Tick, Vec<Reader<EntityId, Past>>) {
+    async fn next_wanted(&self, age: Age) -> (Tick, Vec<Waiter>) {
         let mut newest_seen = self.held.subscribe();
         loop {
             let pushed = pin!(self.recalls.pushed.notified());
@@ -123,21 +157,55 @@ impl Relay {
     }
 
     /// Drops the readers if the witness lacks the tick.
-    async fn recall(&self, (tick, readers): (Tick, Vec<Reader<EntityId, Past>>)) -> Option<()> {
-        let ids = rising(readers.iter().map(|&(id, _)| id));
-        let request = Request::Receipts { tick, ids: Ids::new(&ids) };
-        let Some(answer) = self.ask::<Option<_>>(request, PATIENCE).await else {
+    async fn recall(&self, (tick, readers): (Tick, Vec<Waiter>)) -> Option<()> {
+        let may_search = self.clock.now() >= *self.recalls.plain_until.lock();
+        let citizens = |is_search| {
+            let wishes = readers.iter().filter(|it| (it.0.is_search && may_search) == is_search);
+            rising(wishes.map(|it| it.0.citizen))
+        };
+        let Some(answer) = self.ask_for_receipts(tick, citizens(false), citizens(true)).await
+        else {
             self.clock.sleep(PAUSE).await;
             self.recalls.push(tick, readers);
             return None;
         };
-        let (certified, proofs) =
-            self.unless_false(self.check(tick, ids.clone(), answer?).await)?;
-        for (id, answered) in readers {
-            let _ =
-                answered.send((certified.clone(), proofs[ids.binary_search(&id).ok()?].clone()));
+        let proved = match answer? {
+            Some((ids, recalled)) => {
+                let ids = self.unless_false(ids.read())?;
+                Some((self.unless_false(self.check(tick, ids.clone(), recalled).await)?, ids))
+            }
+            None => None,
+        };
+        for (Wish { citizen, is_search }, answered) in readers {
+            let past = proved.as_ref().and_then(|((certified, proofs), ids)| {
+                Some((certified.clone(), proofs[ids.binary_search(&citizen).ok()?].clone()))
+            });
+            if past.is_some() || is_search {
+                let _ = answered.send(past);
+            }
         }
         Some(())
+    }
+
+    /// The answer to a [`Request::Search`], unless the witness is silent.
+    async fn ask_for_receipts(
+        &self,
+        tick: Tick,
+        citizens: Vec<EntityId>,
+        searched: Vec<EntityId>,
+    ) -> Option<Option<Option<(Ids, Recalled)>>> {
+        let ids = Ids::new(&citizens);
+        if searched.is_empty() {
+            let answer: Option<Recalled> =
+                self.ask(Request::Receipts { tick, ids }, PATIENCE).await?;
+            return Some(answer.map(|recalled| Some((Ids::new(&citizens), recalled))));
+        }
+        let request = Request::Search { tick, ids, searched: Ids::new(&searched) };
+        let answer = self.ask(request, PATIENCE).await;
+        if answer.is_none() && self.line.is_linked() {
+            *self.recalls.plain_until.lock() = self.clock.now() + PLAIN_TIME;
+        }
+        answer
     }
 
     /// `None` unless these are the tick's certificate, and a true proof for each of the citizens.
@@ -145,7 +213,7 @@ impl Relay {
         &self,
         tick: Tick,
         citizens: Vec<EntityId>,
-        (certificate, proofs): (Certificate, Vec<ReceiptsProof>),
+        (certificate, proofs): Recalled,
     ) -> Option<(Certified, Vec<ReceiptsProof>)> {
         let known = self.recalls.certificates.lock().iter().rfind(|it| it.tick() == tick).cloned();
         let (is_known, founding) = (known.is_some(), self.founding.clone());

@@ -5,7 +5,9 @@ use crate::{
     stage::{Stage, port::Raw, say},
 };
 use futures::{FutureExt, future::join_all};
-use hollowmere_gateway::{Feed, Limits, Lookup, LookupAnswer, Upstream, json::SignedAction};
+use hollowmere_gateway::{
+    Feed, Limits, Lookup, LookupAnswer, Serving, Upstream, json::SignedAction,
+};
 use hollowmere_protocol::{
     Tick,
     api::{Reply, Request},
@@ -52,9 +54,8 @@ async fn a_tick_is_read_once_for_all_who_wait_for_it_however_old_it_is() {
     }
 }
 
-/// Known issue: see `journal/bugs/searches-fill-a-relays-link.md`.
+/// `journal/bugs/searches-fill-a-relays-link.md`
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the witness has sent")]
 async fn a_search_that_finds_nothing_costs_the_witness_about_one_proof() {
     let (_witness, relayed) = aged().await;
     let sent = Arc::new(Mutex::new(0));
@@ -73,6 +74,40 @@ async fn a_search_that_finds_nothing_costs_the_witness_about_one_proof() {
     };
     let sent = *sent.lock();
     assert!(sent <= 8 * proof, "the witness has sent {sent} bytes for a proof of {proof}");
+}
+
+/// The ticks with receipts that a citizen's searches find, and the last that they pass before history has a hole.
+async fn search(at: &Serving, every_tick: bool) -> (Vec<Tick>, Tick) {
+    let (mut player, mut from, mut found) = (Raw::open(at).await, Tick(1), Vec::new());
+    loop {
+        player.send(Request::Search { citizen: 1, from, through: Tick(200), every_tick }).await;
+        let Some(Reply::Found(ticks)) = patiently(player.reply()).await else {
+            return (found, from - 1);
+        };
+        from = ticks.last().unwrap().certificate.header.tick + 1;
+        let ticks = ticks.iter().filter(|it| every_tick || !it.receipts.receipts.is_empty());
+        found.extend(ticks.map(|it| it.certificate.header.tick));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_search_finds_what_it_would_at_the_witness_even_if_that_is_too_old_to_leave_out_proofs() {
+    let mut stage = Stage::new(4, CITIZENS, 0);
+    for tick in 0..150 {
+        let action = [6, 31, 32, 90]
+            .contains(&tick)
+            .then(|| stage.sign(1, tick, Tick(tick + 9), &say("hi")));
+        stage.advance(action.into_iter().collect());
+    }
+    stage.ticks[101] = stage.ticks[0].clone();
+    let mut witness = Witness::on(stage, Limits::default());
+    let relayed = witness.relay().await;
+    for (is_old, every_tick) in [(false, false), (false, true), (true, false)] {
+        *relayed.tap.refuses_searches.lock() = is_old;
+        let found = search(&relayed.serving, every_tick).await;
+        assert_eq!(found, search(&witness.serving, every_tick).await);
+        assert_eq!((found.0.len(), found.1), (if every_tick { 100 } else { 4 }, Tick(100)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

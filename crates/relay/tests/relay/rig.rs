@@ -35,6 +35,7 @@ use tokio_tungstenite::tungstenite::Message;
 pub const CITIZENS: u32 = 2_000;
 /// How a request for a tick begins.
 const NEXT: u8 = 3;
+const SEARCH: u8 = 9;
 
 pub struct Witness {
     pub backstage: Arc<Backstage>,
@@ -65,6 +66,8 @@ pub struct Tap {
     pub tick_gate: RwLock<()>,
     pub ticks_at_once: Mutex<usize>,
     open_ticks: Arc<()>,
+    /// As a witness of 0.2.0 does.
+    pub refuses_searches: Mutex<bool>,
     /// Is given each answer of the feed.
     pub tamper: Mutex<Option<Tamper>>,
     /// What a follower answers to everything, and the paths that it was asked for.
@@ -82,6 +85,9 @@ impl Line for Tapped {
         Box::pin(async move {
             if topic != Topic::Feed {
                 return self.0.ask(topic, request).await;
+            }
+            if request[0] == SEARCH && *self.1.refuses_searches.lock() {
+                return None;
             }
             drop(self.1.gate.read().await);
             let open = (request[0] == NEXT).then(|| self.1.open_ticks.clone());

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Supervisor, reschedule};
 use futures::future::BoxFuture;
 use hollowmere_gateway::{
-    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Sender, Source, Upstream,
-    Wire, converse,
+    Connection, Delivery, Door, Ended, Frame, Message, OwnPast, Refusals, Searched, Sender, Source,
+    Upstream, Wire, converse,
 };
 use hollowmere_host::time::{Instant, instant};
 use hollowmere_protocol::{
@@ -255,6 +255,18 @@ impl Connection for Caller {
             let past = port.witness().source.past(tick).await?;
             port.costs.rebuild(&past).await;
             Some(OwnPast::new(&past, citizen))
+        })
+    }
+
+    fn search_past(&self, tick: Tick, citizen: EntityId) -> BoxFuture<'static, Searched> {
+        let Behind::Relay(upstream) = &self.port.behind else {
+            let read = self.read_past(tick, Some(citizen));
+            return Box::pin(async { Searched::Read(read.await) });
+        };
+        let (upstream, sender) = (upstream.clone(), self.sender.clone());
+        Box::pin(async move {
+            reschedule().await;
+            upstream.search_past(tick, citizen, &sender).await
         })
     }
 
