@@ -1,6 +1,6 @@
 # A relay was blind to its link's queue
 
-**Fixed.** Every stamp counts again. The rule that dropped some was never released, and [what it was meant to fix](a-stalling-witness-slowed-its-relay.md) is open again.
+**Fixed.** Every stamp counts again. The rule that dropped some was never released, and [what it was meant to fix](a-stalling-witness-slowed-its-relay.md) is now fixed in another way.
 
 **Who found it.** A tester (model).
 
@@ -16,7 +16,7 @@
 
 **Fix.** That commit is reverted. No message has changed.
 
-**Cost.** A witness that stalls can halve its relay's pace again.
+**Cost.** Until that other fix, a witness that stalled could halve its relay's pace again.
 
 **Left.** A link that is offered a quarter more than it carries [still queues](../relay-uplink.md#what-remains) for about 400 ms at p90, as it did before f5f140e5. In one run of each, neither build said goodbye to anybody.
 

@@ -27,14 +27,16 @@ struct Service {
     publisher: Arc<Publisher>,
     subscriber: Subscriber,
     port: Arc<RelayedPort>,
+    stamps: relay_stamps::Answerer,
 }
 
 /// Serves one relay until its link closes. A request that the relay gives up ends at once, and so frees its stream.
 pub async fn serve(link: Link, publisher: Arc<Publisher>, port: RelayedPort) {
-    let service =
-        Arc::new(Service { subscriber: publisher.subscriber(), publisher, port: port.into() });
+    let (subscriber, stamps) = (publisher.subscriber(), Default::default());
+    let service = Arc::new(Service { subscriber, publisher, port: port.into(), stamps });
     // Dropping these ends whatever the relay still waited for.
-    let mut exchanges = JoinSet::new();
+    let (mut exchanges, watched) = (JoinSet::new(), service.clone());
+    exchanges.spawn(async move { match watched.stamps.watch().await {} });
     while let Some(request) = link.next_request_of_relay().await {
         while exchanges.try_join_next().is_some() {}
         let service = service.clone();
@@ -50,7 +52,7 @@ impl Service {
         };
         let (topic, body) = timeout(PATIENCE, read).await.ok()??;
         if topic == relay_stamps::TOPIC {
-            return relay_stamps::answer(request).await;
+            return self.stamps.answer(request, &body).await;
         }
         match Topic::named(&topic)? {
             Topic::Feed => {

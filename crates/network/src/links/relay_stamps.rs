@@ -1,7 +1,11 @@
 //! [Stamps](super::stamps) from a relay to its witness, which time the queue of the relay's own uplink.
 //!
-//! Each is a request without a body, and its answer is the low bits of the witness's clock in ms. The witness's word
-//! is enough, since it could as well starve its relay outright.
+//! Each is a request, and its answer is the low bits of the witness's clock in ms. The witness's word is enough, since it
+//! could as well starve its relay outright.
+//!
+//! A stamp that has waited for a stalled witness looks like one that has waited in a queue, and only the witness can tell
+//! them apart. So it adds a byte for such a stamp, which then does not count. A relay of 0.2.0 would not read that byte,
+//! and is known by its empty request.
 
 use super::{
     followers::{Link, Request},
@@ -11,19 +15,59 @@ use crate::{MARK_EVERY, Uplink, moment};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_host::time::Instant;
-use std::time::Duration;
+use parking_lot::Mutex;
+use std::{convert::Infallible, time::Duration};
 use tokio::time::{sleep, timeout};
 
 pub const TOPIC: &str = "relaystamp";
 /// A pause of the players lasts until the stamp that follows it has left.
 const TURN: Duration = Duration::from_millis(4);
+/// So often a witness notes that it runs.
+const WATCH_GAP: Duration = Duration::from_millis(10);
+/// A shorter wait is no queue to the gauge.
+const STALL_MIN: Duration = Duration::from_millis(25);
+/// What has piled up in a stall is read within this time.
+const BACKLOG_TIME: Duration = Duration::from_millis(10);
+
+/// The witness's end.
+#[derive(Default)]
+pub struct Answerer(Mutex<Stalls>);
+
+#[derive(Default)]
+struct Stalls {
+    ran_at: Instant,
+    woke_at: Instant,
+}
+
+impl Stalls {
+    /// Notes that the witness runs. Returns whether what it reads now may have waited for it.
+    fn run(&mut self, now: Instant) -> bool {
+        if now >= std::mem::replace(&mut self.ran_at, now) + STALL_MIN {
+            self.woke_at = now;
+        }
+        now < self.woke_at + BACKLOG_TIME
+    }
+}
 
 fn now() -> Instant {
     moment(tokio::time::Instant::now().into_std())
 }
 
-pub async fn answer(request: Request) -> Option<()> {
-    request.answer(Bytes::copy_from_slice(&(now().as_ms() as u32).to_le_bytes())).await
+impl Answerer {
+    /// To be run where the link's packets are read.
+    pub async fn watch(&self) -> Infallible {
+        loop {
+            self.0.lock().run(now());
+            sleep(WATCH_GAP).await;
+        }
+    }
+
+    pub async fn answer(&self, request: Request, body: &[u8]) -> Option<()> {
+        let has_waited = self.0.lock().run(now()) && !body.is_empty();
+        let mut answer = Vec::from((now().as_ms() as u32).to_le_bytes());
+        answer.extend(has_waited.then_some(1));
+        request.answer(answer.into()).await
+    }
 }
 
 /// Gives the uplink its readings, until the link closes.
@@ -32,8 +76,9 @@ pub async fn measure(link: &Link, uplink: &Uplink) {
     let (mut answers, mut stamped_at) = (FuturesOrdered::new(), Instant::default());
     let mut sent_bytes = link.sent_bytes();
     let ask = |number: u16| async move {
-        let clock = link.ask_witness(TOPIC, Bytes::new(), true).await?;
-        Some(Note::of_arrival(number, u32::from_le_bytes(clock[..].try_into().ok()?)))
+        let answer = link.ask_witness(TOPIC, Bytes::from_static(&[1]), true).await?;
+        let (clock, flag) = answer.split_first_chunk()?;
+        Some((number, u32::from_le_bytes(*clock), !flag.is_empty()))
     };
     while link.is_open() {
         let (at, usually_from) = (now(), stamped_at + MARK_EVERY);
@@ -50,7 +95,13 @@ pub async fn measure(link: &Link, uplink: &Uplink) {
         let turn = if has_players { TURN } else { MARK_EVERY };
         if answers.is_empty() {
             sleep(turn).await;
-        } else if let Ok(Some(Some(note))) = timeout(turn, answers.next()).await {
+        } else if let Ok(Some(Some((number, at_ms, has_waited)))) =
+            timeout(turn, answers.next()).await
+        {
+            if has_waited {
+                stamps.forget(number);
+            }
+            let note = Note::of_arrival(number, at_ms);
             stamps.handle_note(&mut stamper, note, link.counts(), now());
         }
         while let Some(reading) = stamps.poll(1, now()) {
@@ -77,6 +128,7 @@ mod tests {
         uplink.declare(1_000);
         let (mut unsent, mut queued, mut stamps) = (0, 0u64, Vec::new());
         let (mut is_stalled, mut until_ms) = (false, 20_000 + turn_ms());
+        let mut stalls = Stalls::default();
         for ms in 10_000..50_000 {
             let now = Instant::from_ms(ms);
             let bytes_per_ms = 125 * links_mbit_s[usize::from(ms >= 20_000)];
@@ -93,7 +145,11 @@ mod tests {
             if ms == until_ms {
                 (is_stalled, until_ms) = (!is_stalled, ms + turn_ms());
             }
-            for (mark, _) in stamps.extract_if(.., |it| it.1 <= ms && !is_stalled) {
+            if !is_stalled && ms % WATCH_GAP.as_millis() as u64 == 0 {
+                stalls.run(now);
+            }
+            let read = stamps.extract_if(.., |it| it.1 <= ms && !is_stalled);
+            for (mark, _) in read.filter(|_| !stalls.run(now)) {
                 uplink.handle_reading(Reading { mark, queue: now - mark.at, is_lossy: false }, now);
             }
             paces.extend((ms > 30_000).then(|| uplink.bytes_per_s() / 125_000));
@@ -110,14 +166,24 @@ mod tests {
         assert!((9..=15).contains(&median), "{median} Mbit/s");
     }
 
-    /// Known issue: see `journal/bugs/a-stalling-witness-slowed-its-relay.md`.
     #[test]
-    #[should_panic(expected = "the stalls lower the pace")]
+    fn a_witness_that_stalls_hides_no_queue() {
+        for seed in 0..12 {
+            let mut chance = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let paces = paces_mbit_s(750_000, [1_000, 12], || chance.random_range(30..300));
+            let median = paces[paces.len() / 2];
+            assert!((9..=15).contains(&median), "{median} Mbit/s with seed {seed}");
+        }
+    }
+
+    /// `journal/bugs/a-stalling-witness-slowed-its-relay.md`
+    #[test]
     fn the_pace_follows_the_link_and_not_the_stalls_of_the_witness() {
         for seed in 0..12 {
             let mut chance = Xoshiro256PlusPlus::seed_from_u64(seed);
             let paces = paces_mbit_s(18_750_000, [500; 2], || chance.random_range(30..300));
-            assert!(paces[0] >= 400, "the stalls lower the pace to {} Mbit/s", paces[0]);
+            let (least, median) = (paces[0], paces[paces.len() / 2]);
+            assert!(least >= 400 && median <= 700, "{least} and {median} Mbit/s with seed {seed}");
         }
     }
 }

@@ -107,6 +107,11 @@ impl Stamps {
         self.number = number.wrapping_add(1);
     }
 
+    /// That stamp gives no reading.
+    pub fn forget(&mut self, number: u16) {
+        self.sent.retain(|sent| sent.number != number);
+    }
+
     pub fn handle_note(&mut self, link: &mut Stamper, note: Note, counts: Counts, now: Instant) {
         if link.arrivals.len() < UNANSWERED_MAX {
             link.arrivals.extend(note.stamp.map(|number| (number, now.as_ms() as u32)));
