@@ -40,7 +40,7 @@ static SIGNED: LazyLock<[Action; 2]> = LazyLock::new(|| {
 });
 
 /// Echoes each request, since other targets feed those to a witness.
-struct Echo(watch::Sender<Arc<Recent>>);
+pub struct Echo(pub watch::Sender<Arc<Recent>>);
 
 impl Source for Echo {
     fn founding(&self) -> &Arc<Founding> {
@@ -91,8 +91,19 @@ impl Source for Echo {
         Ok(())
     }
 
-    fn past(&self, _: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
-        Box::pin(ready(None))
+    fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        let past = self.0.borrow().get(tick).and_then(|saved| {
+            let receipts = saved.executed.as_ref()?.receipts.clone();
+            Some(
+                TickReceipts {
+                    certified: saved.certified.clone(),
+                    receipts,
+                    verbs: Default::default(),
+                }
+                .into(),
+            )
+        });
+        Box::pin(ready(past))
     }
 
     fn status(&self) -> Status {

@@ -18,6 +18,7 @@ mod links;
 mod named;
 mod pieces;
 mod players;
+mod relay;
 mod script;
 mod seats;
 mod storage;
@@ -48,6 +49,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("pieces", pieces::pieces),
     ("links", links::links),
     ("followers", followers::followers),
+    ("relay", relay::relay),
     ("seats", seats::seats),
     ("handovers", seats::handovers),
     ("ballots", seats::ballots),
