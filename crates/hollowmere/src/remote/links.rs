@@ -1,6 +1,7 @@
 //! Keeps a [follower's link](hollowmere_network::links::followers) to each remote that offers one.
 //!
-//! A node names its link's key at its URL, so a link is as authentic as that URL.
+//! A node names its link's key at its URL, so a link is as authentic as that URL. A link that has ended is dialled
+//! again without waiting for that, since a crowd of players may be queueing at the URL.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -48,11 +49,14 @@ impl Remotes {
         serve: impl Fn(Link),
     ) -> Infallible {
         let keep = async |remote: usize| {
+            let mut last: Option<(String, Offer)> = None;
             loop {
                 let url = self.url_of(remote, "");
-                match timeout(PATIENCE, self.dial(remote, key, &world)).await {
+                let known = last.as_ref().filter(|it| it.0 == url).map(|it| it.1);
+                match timeout(PATIENCE, self.dial(remote, known, (key, &world), pause)).await {
                     // A stand-in may have taken its place meanwhile.
-                    Ok(Ok((link, is_new))) if url == self.url_of(remote, "") => {
+                    Ok(Ok((offer, (link, is_new)))) if url == self.url_of(remote, "") => {
+                        last = Some((url, offer));
                         self.links[remote].set(Some(link.clone()));
                         if is_new {
                             serve(link.clone());
@@ -103,16 +107,49 @@ impl Remotes {
         (0..self.urls.len()).map(report).collect()
     }
 
-    /// Also says whether the link is new. Two URLs of one node share one, since a relay keeps only its last.
+    /// Calls the `known` offer again and again, until that succeeds or the remote makes another.
     async fn dial(
         &self,
         remote: usize,
-        key: &SecretKey,
-        world: &Hash,
+        known: Option<Offer>,
+        caller: (&SecretKey, &Hash),
+        pause: Duration,
+    ) -> anyhow::Result<(Offer, (Link, bool))> {
+        let call_again = async {
+            let Some(offer) = known else { return pending().await };
+            loop {
+                match self.call(remote, offer, caller).await {
+                    Ok(link) => return (offer, link),
+                    Err(_) => sleep(pause).await,
+                }
+            }
+        };
+        let ask = async {
+            loop {
+                let offer = self.post(remote, "link", Bytes::new()).await;
+                match offer.and_then(|it| decode::<Offer>(&it).ok()) {
+                    offer if known.is_none() || offer.is_some_and(|it| Some(it) != known) => {
+                        return offer;
+                    }
+                    _ => sleep(pause).await,
+                }
+            }
+        };
+        let offer = tokio::select! {
+            linked = call_again => return Ok(linked),
+            offer = ask => offer.context("it offers none")?,
+        };
+        Ok((offer, self.call(remote, offer, caller).await?))
+    }
+
+    /// Also says whether the link is new. Two URLs of one node share one, since a relay keeps only its last.
+    async fn call(
+        &self,
+        remote: usize,
+        (expected, port): Offer,
+        (key, world): (&SecretKey, &Hash),
     ) -> anyhow::Result<(Link, bool)> {
         let url = reqwest::Url::parse(&self.url_of(remote, ""))?;
-        let offer = self.post(remote, "link", Bytes::new()).await.context("it offers none")?;
-        let (expected, port): Offer = decode(&offer)?;
         let mut others = self.links.iter().filter_map(Slot::get);
         if let Some(link) = others.find(|link| link.key() == Some(expected)) {
             return Ok((link, false));
@@ -151,29 +188,74 @@ mod tests {
     use super::*;
     use std::cell::Cell;
 
-    #[tokio::test]
-    async fn two_urls_of_one_node_share_its_link() {
-        let (key, world) = (SecretKey::from_seed(&[1; 32]), Hash::EMPTY);
+    /// A node's offer. It keeps only its last link.
+    fn answer_calls(key: &SecretKey, world: Hash) -> Offer {
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let offer = offer_link((key.public(), Some(socket.local_addr().unwrap().port())));
+        let offer = (key.public(), Some(socket.local_addr().unwrap().port()));
         let calls =
-            hollowmere_network::links::followers::Listener::new(socket, &key, &world).unwrap();
+            hollowmere_network::links::followers::Listener::new(socket, key, &world).unwrap();
         tokio::spawn(async move {
             let newest = Slot::default();
             while let Some(call) = calls.next_call().await {
                 newest.set(call.accept().await);
             }
         });
+        offer
+    }
+
+    async fn serve(routes: Router) -> String {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, offer).into_future());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        url
+    }
 
+    /// `journal/bugs/relays-do-not-recover-from-a-storm.md`
+    #[tokio::test]
+    async fn a_link_comes_back_while_its_url_does_not_answer_and_follows_a_new_offer() {
+        let (keys, world) = ([1, 2].map(|seed| SecretKey::from_seed(&[seed; 32])), Hash::EMPTY);
+        let (first, second) = (answer_calls(&keys[0], world), answer_calls(&keys[1], world));
+        let (made, mut links) = tokio::sync::mpsc::unbounded_channel();
+        let offer = std::sync::Arc::new(parking_lot::Mutex::new(Some(first)));
+        let told = offer.clone();
+        let tell = async move || {
+            let offer = *told.lock();
+            match offer {
+                Some(offer) => encode(&offer),
+                None => pending().await,
+            }
+        };
+        let url = serve(Router::new().route("/v1/peer/link", post(tell))).await;
+        let remotes = Remotes::new([&url]).unwrap();
+        let story = async {
+            let link: Link = links.recv().await.unwrap();
+            *offer.lock() = None;
+            link.close();
+            let mut link = links.recv().await.unwrap();
+            *offer.lock() = Some(second);
+            while link.key() != Some(second.0) {
+                link.close();
+                link = links.recv().await.unwrap();
+            }
+        };
+        let pause = Duration::from_millis(10);
+        tokio::select! {
+            never = remotes.keep_links((&keys[0], world), pause, |link| _ = made.send(link)) => match never {},
+            told = timeout(Duration::from_secs(90), story) => told.expect("the link is back"),
+        }
+    }
+
+    #[tokio::test]
+    async fn two_urls_of_one_node_share_its_link() {
+        let (key, world) = (SecretKey::from_seed(&[1; 32]), Hash::EMPTY);
+        let url = serve(offer_link(answer_calls(&key, world))).await;
         let remotes = Remotes::new([&url, &url]).unwrap();
         // A starved machine can let a link lapse, and such a try shows nothing.
+        let dial = |remote| remotes.dial(remote, None, (&key, &world), Duration::ZERO);
         for _ in 0..10 {
-            let Ok((link, _)) = remotes.dial(0, &key, &world).await else { continue };
+            let Ok((_, (link, _))) = dial(0).await else { continue };
             remotes.links[0].set(Some(link));
-            if matches!(remotes.dial(1, &key, &world).await, Ok((_, false))) {
+            if matches!(dial(1).await, Ok((_, (_, false)))) {
                 return;
             }
         }
