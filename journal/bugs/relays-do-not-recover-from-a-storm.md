@@ -1,6 +1,6 @@
 # Relays do not recover from a storm of connections
 
-**Open.** No tick is late and no answer is false, but players are not served, and fates go missing. No test shows it, since it needs real links.
+**The relay's part of the loop is fixed,** in the simulator and in tests. No tick was late and no answer false, but players were not served, and fates went missing.
 
 **Found by** [the record night's second run](../the-night-again.md#the-whole-night).
 
@@ -28,4 +28,18 @@ So the fixes help, in one pair of runs that does not tell them apart. That size 
 On one machine, four relays with 4,000 players each were back 4 s after such a stop, on loopback. With real packets, links of 60 Mbit/s and 1,200 players each, neither 4836e3c0 nor 3ed6f90e had recovered after 29 s.
 There the feed was on time, and the relays used under half of their links. The lab's bots and forwarders were short of cores in those three runs.
 
-**What to try.** Let a client's dials after `not_ready` back off, and skip the search. Let a relay that has caught up take players back no faster than its feed stays current. Ask for the next tick before the last is applied.
+## The relay's fix
+
+[The decision](../a-late-relay.md) has the reasons and the figures.
+
+- The feed asks for each tick as soon as the certificate before it has come, and for 16 certificates ahead. Its questions about the witness's tick overlap too.
+- A tick passes all other answers on the link. Short ones for logins and searches had passed it, and 16 of those can fill the window.
+- A relay that is behind keeps its streams and passes their actions on. After 5 s it sends a 16th away in each round.
+- A late feed halves the hellos that a round takes. The others get a place in line, and not `not_ready`.
+- A witness dials a lost link again without asking the relay's public port for its key. A trial of the other changes showed that: after a pause of 4 s, three relays had their next tick from the witness 1.6, 4.9 and 8.9 s after it, and the fourth not within 11 s, while their players queued at that port.
+
+**Cost.** When a witness dies, its relay says goodbye after 5 s, where it took 2 s or, after a clean stop, none. Clients leave a silent relay after 1.3 s anyway.
+After a late spell, 12,000 players take about 10 s to get in. A login's fetch can wait for a tick to pass. A late relay holds up to 16 ticks. No message has changed.
+
+**Tests.** In `crates/lab/tests/relays.rs`, `relays_that_all_stall_keep_their_streams` and `a_round_trip_of_over_a_tick_makes_ticks_late_but_not_ever_later`. With the program before the fix, their workloads had 159 and 151 goodbyes, and the second served nobody.
+`a_relay_that_is_behind_keeps_its_streams_and_puts_newcomers_in_line`, `a_link_comes_back_while_its_url_does_not_answer_and_follows_a_new_offer` and the tests of `intake.rs` were not seen failing. No test pins the order of answers on the link.

@@ -141,10 +141,9 @@ fn relays_that_all_stall_keep_their_streams() {
 /// As when the feed's requests wait in a full link's queue.
 #[test]
 fn a_round_trip_of_over_a_tick_makes_ticks_late_but_not_ever_later() {
-    let report = sim::judge(&play_at(800, 1, "")).unwrap().report;
+    let report = judge(&play_at(800, 1, ""));
     assert_eq!(goodbyes(&report), 0, "{report}");
-    assert!(report.findings.0.keys().all(|&it| it == Promise::TwoSeconds), "{report}");
-    assert!(report.phases[2].wait_ms.p99.unwrap() < 3_500, "{report}");
+    assert!((1_000..3_000).contains(&report.phases[2].wait_ms.p99.unwrap()), "{report}");
 }
 
 #[test]
