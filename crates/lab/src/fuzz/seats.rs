@@ -197,7 +197,10 @@ fn sign(mut ballot: BallotFile, key: &SecretKey) -> Option<()> {
     let founding = ballot.check().ok()?;
     let shown = ballot.describe(&founding).ok()?;
     let lines = shown.split('\n').inspect(|line| assert!(!line.contains(char::is_control)));
-    assert_eq!(lines.filter(|line| !line.starts_with("card   ")).count(), 3 + ballot.votes.len());
+    // A change of seats that is still to come gets a note.
+    let notes = usize::from(founding.committees.at(ballot.first_tick.next()).next().is_some());
+    let count = lines.filter(|line| !line.starts_with("card   ")).count();
+    assert_eq!(count, 3 + ballot.votes.len() + notes);
     // A week's signatures would take a second.
     if ballot.life_ticks < 1_000 && ballot.cold_key == key.public() {
         ballot.sign(&founding, key);
