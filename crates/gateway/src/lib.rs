@@ -56,7 +56,7 @@ pub use behind::{Summary, Upstream};
 pub use clock::MachineClock;
 pub use conversation::{Connection, Ended, Message, converse};
 pub use counters::Counters;
-pub use delivery::{Clock, Delivery, Wire};
+pub use delivery::{Clock, Delivery, LAG_MAX, LAG_USUAL_MAX, Wire};
 pub use door::{Door, Present, Refusals, Sender, flaw};
 pub use fair::Fair;
 pub use feed::{Changes, Feed, Following, Interest, Proofs, StateFeed, Ticks, View, news_of};
@@ -68,7 +68,7 @@ pub use http::{
 pub use limits::{Bounds, Limits};
 pub use origin::Origin;
 pub use places::{Attendance, Place, Places};
-pub use search::{Search, standing};
+pub use search::{Search, Searched, standing};
 pub use server::{Config, Gateway, Load, Serving, Spectators};
 pub use session::{LeanScenes, Next, OwnPast, Question, Session};
 pub use source::*;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
     Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast, Proofs,
-    Refusals, Sender, Summary, Ticks, Upstream, View,
+    Refusals, Searched, Sender, Summary, Ticks, Upstream, View,
 };
 use hollowmere_protocol::{
     Action, Area, Certified, CrowdMeter, EntityId, EntityProof, Founding, Hash, Header, Receipt,
@@ -102,6 +102,16 @@ impl Upstream for CheatingRelay {
         Upstream::read_past(&*self.relay, tick, asked, sender)
     }
 
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        let asked = citizen ^ u32::from(self.does(RelayHarm::Lie));
+        Upstream::search_past(&*self.relay, tick, asked, sender)
+    }
+
     fn look_up<'a>(
         &'a self,
         lookup: Lookup,
@@ -151,6 +161,10 @@ impl Feed for CheatingFeed {
 
     fn silence(&self) -> Duration {
         self.0.feed.silence()
+    }
+
+    fn lag(&self) -> Duration {
+        self.0.feed.lag()
     }
 
     fn lane_load(&self) -> LaneLoad {

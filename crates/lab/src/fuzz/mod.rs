@@ -20,6 +20,7 @@ mod modules;
 mod named;
 mod pieces;
 mod players;
+mod relay;
 mod script;
 mod seats;
 mod storage;
@@ -52,6 +53,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("pieces", pieces::pieces),
     ("links", links::links),
     ("followers", followers::followers),
+    ("relay", relay::relay),
     ("seats", seats::seats),
     ("handovers", seats::handovers),
     ("ballots", seats::ballots),

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
     Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast,
-    Refusals, Sender, Summary, Ticks, Upstream, news_of,
+    Refusals, Searched, Sender, Summary, Ticks, Upstream, news_of,
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, api::Reason};
 use std::{sync::Arc, time::Duration};
@@ -46,6 +46,10 @@ impl Feed for RelayFeed {
     fn silence(&self) -> Duration {
         let heard_at = *self.0.heard_at.lock();
         self.0.clock.now() - heard_at
+    }
+
+    fn lag(&self) -> Duration {
+        self.0.lag()
     }
 
     fn lane_load(&self) -> LaneLoad {
@@ -102,6 +106,15 @@ impl Upstream for Relay {
         Box::pin(self.read_past(tick, citizen, sender))
     }
 
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        Box::pin(self.search_past(tick, citizen, sender))
+    }
+
     fn look_up<'a>(
         &'a self,
         lookup: Lookup,
@@ -116,7 +129,7 @@ impl Upstream for Relay {
 
     /// The witness's own, unless the relay is what keeps players waiting.
     fn summary(&self) -> Summary {
-        let is_current = self.held().current_tick().is_some();
+        let is_current = self.is_current();
         let standing = self.standing.borrow();
         match &standing.pulse {
             Some(pulse) if is_current || pulse.newest.is_none() => pulse.summary.clone(),
