@@ -1,5 +1,7 @@
 # A full world: what a client concludes, and who gets the shares
 
+**The client's guesses here were replaced by [a proof](a-proof-of-fullness.md).**
+
 **Decision.** Once a second door has delivered and refused, a client holds the world to be full, through moves and stalls. It then resends nothing, and late actions no longer make a door shut.
 A door serves an action last if a later one of its key is already in.
 **Reason.** At full size an overload cost six moves for each player, and much of what was certified was old. **Cost.** After an overload, refused actions wait up to 10 s for their next try.

@@ -1,6 +1,6 @@
 # The lab hid the upcoming tick from relays
 
-**Fixed in the lab's trials, and open in its simulator.** Real witnesses never had the bug.
+**Fixed.** Real witnesses never had the bug.
 
 **Found by** comparing relays' logs of [two runs at full size](../the-night-again.md). In one, the middle relay was ready before each certificate. In the other it was ready 60 to 80 ms after it in calm, and 180 ms or more under load.
 
@@ -11,7 +11,6 @@ So its witnesses named no upcoming tick. A relay got a tick only after its certi
 
 **Test.** The compiler: a wrapper that leaves a method out no longer builds, which was seen with the fuzzer's. In [`night-eighth`](relays-do-not-recover-from-a-storm.md), a relay was ready about 60 ms after the certificate before, and is now ready before it.
 
-## What remains
+## The simulator
 
-With the fix in the simulator too, `a_flood_makes_no_tick_late` failed, twice of two runs: its seed took a course in which 10 actions expired at [a flooder's door](a-flooders-door.md). That bug is open, and other seeds show it anyway.
-We left the test as it was, and the simulator without the upcoming tick. So in simulated stories with a cheat no gateway plans its round ahead. Remove `Rig::shows_upcoming` once that bug is fixed.
+With the fix there too, `a_flood_makes_no_tick_late` at first failed, twice of two runs: its seed took a course in which 10 actions expired at [a flooder's door](a-flooders-door.md). So the simulator went without the upcoming tick until that bug was fixed. The test is unchanged.

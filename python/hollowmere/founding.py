@@ -8,7 +8,7 @@ from typing import TypeVar
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from .borsh import Lie, check, from_json
-from .layouts import EMPTY, Card, Certificate, FoundingRecord, Handover, Header, digest
+from .layouts import EMPTY, Card, Certificate, FoundingRecord, Fullness, Handover, Header, digest
 from .proofs import verify_entity
 from .seats import Change, added_slots_after, cards_after, decode_change
 
@@ -147,14 +147,26 @@ class Founding:
             raise UnknownEpoch(f"no hand-over leads to epoch {header.epoch}")
         committee = self._committees[header.epoch]
         check(header.tick >= committee.first_tick, "a committee signed before its first tick")
-        n, signers = len(committee.cards), int.from_bytes(certificate.signers, "little")
-        check(len(certificate.signers) == (n + 7) // 8 and signers >> n == 0, "a signer is no witness")
-        check(signers.bit_count() >= committee.quorum, "too few witnesses signed")
-        keys = (self._keys[card] for seat, card in enumerate(committee.cards) if signers >> seat & 1)
-        key = sum(keys, G2Point.identity())
         message = b"hollowmere/attestation" + self.id + header.tick.to_bytes(8, "little") + header.state_hash
-        _verify_signature(key, message, ATTESTATION_TAG, certificate.signature)
+        self._check_sum(certificate, message, committee, committee.quorum)
         return committee
+
+    def proves_full(self, proof: Fullness) -> bool:
+        """Whether more witnesses than can be cheats have signed that the proof's tick was full."""
+        committee = self.committee_at(proof.tick)
+        message = b"hollowmere/fullness" + self.id + proof.tick.to_bytes(8, "little")
+        try:
+            self._check_sum(proof, message, committee, len(committee.cards) - committee.quorum + 1)
+        except Lie:
+            return False
+        return True
+
+    def _check_sum(self, signed: Certificate | Fullness, message: bytes, committee: Committee, least: int) -> None:
+        n, signers = len(committee.cards), int.from_bytes(signed.signers, "little")
+        check(len(signed.signers) == (n + 7) // 8 and signers >> n == 0, "a signer is no witness")
+        check(signers.bit_count() >= least, "too few witnesses signed")
+        keys = (self._keys[card] for seat, card in enumerate(committee.cards) if signers >> seat & 1)
+        _verify_signature(sum(keys, G2Point.identity()), message, ATTESTATION_TAG, signed.signature)
 
 
 def _point(group: type[Point], compressed: bytes) -> Point:

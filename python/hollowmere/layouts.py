@@ -399,6 +399,10 @@ class Search(Struct, tag=10):
     every_tick: bool
 
 
+class FullRequest(Struct, tag=11):
+    after: U64
+
+
 class Delta(Struct, tag=0):
     entries: bytes
 
@@ -527,9 +531,15 @@ class FoundReply(Struct, tag=13):
     ticks: list[FoundTick]
 
 
+class Fullness(Struct, tag=14):
+    tick: U64
+    signers: bytes
+    signature: Annotated[bytes, fixed(48)]
+
+
 # fmt: off
 Reply = (
     Status | Update | Refusal | Goodbye | Recalled | HandoverReply | Pong | Packed | Wait | Crowded | Named | Filler
-    | StandingReply | FoundReply
+    | StandingReply | FoundReply | Fullness
 )
 # fmt: on

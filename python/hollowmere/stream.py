@@ -11,7 +11,7 @@ from .actions import LIFE_TICKS
 from .doors import REFUSALS, Answers
 from .gateways import Gateways, Unreachable
 from .inquiry import Inquiry
-from .layouts import Action, Follow, Name, Refusal, Status, Wait, read_record
+from .layouts import Action, Follow, Fullness, Name, Refusal, Status, Wait, read_record
 from .link import Event, Link
 from .policy import Input, Output, Policy, Settings
 from .verifier import Clock, Found, Standing, Tick
@@ -189,6 +189,8 @@ class Stream:
                     self.answers[link.url] = event.reason
                 action = next((key for key, it in self._actions.items() if it.body.id == event.action), -1)
                 self._tell(Input("refused", number, action=action, reason=event.reason))
+            case Fullness():
+                self._tell(Input("full", number, tick=event.tick))
             case Wait():
                 self.line_url, self._inquiry.full_at, self.earlier = link.url, link.url, None
                 self.was_put_in_line.set()
@@ -218,6 +220,8 @@ class Stream:
                 self._inquiry.handle_joined(self.own)
             case "ping":
                 self._links[output.link].ping()
+            case "ask_full":
+                self._links[output.link].ask_full(output.after)
             case "submit":
                 if (link := self._links[output.link]) is self.own:
                     self.answers.setdefault(link.url, None)

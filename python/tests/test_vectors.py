@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -145,11 +146,19 @@ def test_entities_pages_and_scenes_are_proved_or_refused(founding: Founding) -> 
 def test_the_messages_that_this_client_uses_have_the_same_bytes() -> None:
     for name, message in VECTORS["messages"].items():
         if not name.startswith(("ping", "pong")):
-            is_request = name.startswith(("hello", "submit", "recall:", "inquire", "search", "lean", "filler: to"))
+            names = ("hello", "submit", "recall:", "inquire", "search", "full:", "lean", "filler: to")
             request = layouts.Hello | layouts.Submit | layouts.Recall | layouts.LeanRequest | layouts.FillerRequest
-            value = decode(request | layouts.Inquire | layouts.Search if is_request else layouts.Reply, raw(message))
+            question = layouts.Inquire | layouts.Search | layouts.FullRequest
+            value = decode(request | question if name.startswith(names) else layouts.Reply, raw(message))
             assert name.startswith(type(value).__name__.lower().removesuffix("request").removesuffix("reply"))
             assert value.encode().hex() == message
+
+
+def test_a_proof_that_the_world_is_full_takes_over_a_third_and_holds_for_its_own_tick(founding: Founding) -> None:
+    names = ("fullness: tick 4, by two of four", "fullness: tick 4, by too few")
+    proof, weak = (layouts.Fullness.decode(raw(VECTORS["messages"][name])) for name in names)
+    cases = [proof, weak, replace(proof, tick=5), replace(weak, signers=proof.signers)]
+    assert [founding.proves_full(it) for it in cases] == [True, False, False, False]
 
 
 def test_a_stream_gives_the_same_ticks_receipts_and_scenes(founding: Founding) -> None:

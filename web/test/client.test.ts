@@ -218,6 +218,9 @@ test("a rival that has surroundings which the own link left out is called no lia
   await play();
   for (const witness of script.witnesses) witness.stuckAt = START;
   await pass(10);
+  // A rival whose trial is over would be closed at the own link's first tick.
+  for (const { connects } = script; script.connects === connects;) await pass(1);
+  await vi.advanceTimersByTimeAsync(20);
   Object.assign(script.witnesses[0]!, { is: "bare", stuckAt: START + 2 });
   script.serve();
   const rival = [...script.links][1]!;

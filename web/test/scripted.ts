@@ -284,7 +284,7 @@ export class ScriptedWorld {
         if (request.type === "record") return void (link.wantsRecord = !link.witness.isDeaf);
         if (request.type === "filler") return void this.fillers++;
         // As a gateway of the release before lean scenes does.
-        if (request.type === "lean" || request.type === "inquire") {
+        if (request.type === "lean" || request.type === "inquire" || request.type === "full") {
           const refusal = encode(Reply, { type: "refusal", action: null, reason: "malformed", is_final: true });
           return void setTimeout(() => this.links.has(link) && handlers.frame(refusal), 5);
         }

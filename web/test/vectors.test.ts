@@ -139,11 +139,21 @@ describe("the protocol", () => {
   });
 
   test.each<[string, any]>(Object.entries(vectors.messages))("message %s", (name, hex) => {
-    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:|inquire|search|lean|filler: to)/.test(name)
+    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:|inquire|search|full:|lean|filler: to)/.test(
+      name,
+    )
       ? layouts.Request
       : layouts.Reply;
     expect(name.startsWith(read(codec, hex).type)).toBe(true);
     expect(toHex(encode(codec, read(codec, hex)))).toBe(hex);
+  });
+
+  test("a proof that the world is full takes over a third of the witnesses, and holds for its own tick", () => {
+    const [proof, weak] = ["two of four", "too few"].map(
+      (by) => read(layouts.Reply, vectors.messages[`fullness: tick 4, by ${by}`]) as layouts.Fullness,
+    );
+    const cases = [proof!, weak!, { ...proof!, tick: 5 }, { ...weak!, signers: proof!.signers }];
+    expect(cases.map((it) => founding.provesFull(it))).toEqual([true, false, false, false]);
   });
 
   test("a stream gives the same ticks, receipts and scenes", () => {

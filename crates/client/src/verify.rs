@@ -4,7 +4,7 @@ use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, CrowdSize, EntityId,
-    Founding, HandoverError, Hash, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
+    Founding, Fullness, HandoverError, Hash, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{
         Follow, Recalled, SEARCH_TICKS_MAX, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS,
     },
@@ -299,14 +299,36 @@ pub fn verify_certificate(
     }
 }
 
+pub fn verify_fullness(
+    proof: &Fullness,
+    founding: &Founding,
+    cache: Option<&CertificateCache>,
+) -> bool {
+    let Some(cache) = cache else { return proof.holds(founding) };
+    let slot = &cache.full[proof.tick.0 as usize % cache.full.len()];
+    let claim = Some((founding.id(), proof.tick));
+    if *slot.read().unwrap_or_else(PoisonError::into_inner) == claim {
+        return true;
+    }
+    let holds = proof.holds(founding);
+    if holds {
+        *slot.write().unwrap_or_else(PoisonError::into_inner) = claim;
+    }
+    holds
+}
+
 /// Lets the clients of one process share the costly part of a tick, its BLS check.
 ///
 /// The cache goes by header: witnesses add up different signers, and any one valid sum will do.
-pub struct CertificateCache([RwLock<Option<Arc<Certified>>>; 128]);
+pub struct CertificateCache {
+    certified: [RwLock<Option<Arc<Certified>>>; 128],
+    /// Worlds and their ticks that were proved full.
+    full: [RwLock<Option<(Hash, Tick)>>; 16],
+}
 
 impl Default for CertificateCache {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| RwLock::default()))
+        Self { certified: std::array::from_fn(|_| RwLock::default()), full: Default::default() }
     }
 }
 
@@ -317,7 +339,7 @@ impl CertificateCache {
         founding: &Founding,
     ) -> Result<Arc<Certified>, CertificateError> {
         let header = certificate.header;
-        let slot = &self.0[header.tick.0 as usize % self.0.len()];
+        let slot = &self.certified[header.tick.0 as usize % self.certified.len()];
         let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
         let is_ours = header.world == founding.id()
             && header.epoch == founding.committees.at(header.tick).epoch();

@@ -13,7 +13,7 @@ use crate::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use hollowmere_protocol::{
-    Action, ActionId, EntityId, Tick,
+    Action, ActionId, EntityId, Fullness, Tick,
     api::{Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Wait},
     named::{Name, NamedState},
 };
@@ -120,6 +120,8 @@ struct Conversation<'a, C> {
     inquiries: Option<Box<Inquiries<'a>>>,
     /// Whether the feed knows which tick is the newest, for a newcomer.
     confirming: Option<BoxFuture<'static, bool>>,
+    /// The proof that the player has asked for.
+    proving: Option<BoxFuture<'static, Fullness>>,
     draining: Option<BoxFuture<'static, Result<(), Ended>>>,
     is_stuffed: bool,
     has_acted: bool,
@@ -135,6 +137,7 @@ enum Event {
     Refused(ActionId, Reason),
     Doubted(Vec<u8>, bool),
     Confirmed(bool),
+    Proved(Fullness),
     Drained,
     Past,
     Inquired(Option<Box<Reply>>),
@@ -163,6 +166,7 @@ pub async fn converse(
         awaited: None,
         inquiries: None,
         confirming: None,
+        proving: None,
         draining: None,
         is_stuffed: false,
         has_acted: false,
@@ -194,6 +198,11 @@ impl<C: Connection> Conversation<'_, C> {
                     }
                 }
                 Event::Confirmed(is_current) => self.begin_at_the_newest(is_current)?,
+                Event::Proved(proof) => {
+                    self.proving = None;
+                    self.say_handovers()?;
+                    self.say(Reply::Full(proof))?;
+                }
                 Event::Drained => {
                     (self.draining, self.has_queued) = (None, true);
                     self.delivery.request(&self.stream);
@@ -234,6 +243,7 @@ impl<C: Connection> Conversation<'_, C> {
             Some((id, reason)) = self.refusals.1.recv() => Event::Refused(id, reason),
             (frame, is_current) = self.doubted.next() => Event::Doubted(frame, is_current),
             is_current = if_any(&mut self.confirming) => Event::Confirmed(is_current),
+            proof = if_any(&mut self.proving) => Event::Proved(proof),
             drained = if_any(&mut self.draining) => drained.map(|()| Event::Drained)?,
             // A busy player would never catch up if its messages came first. They get a turn during each read.
             () = self.reading.step() => Event::Past,
@@ -334,22 +344,29 @@ impl<C: Connection> Conversation<'_, C> {
     }
 
     fn ask(&mut self, question: Question) {
-        let inquiries = self.inquiries.get_or_insert_default();
         match question {
             Question::Standing(citizen) => {
+                let inquiries = self.inquiries.get_or_insert_default();
                 inquiries.inquire(citizen, self.delivery, self.connection.sender());
             }
-            Question::Search(search) => inquiries.search(search),
+            Question::Search(search) => self.inquiries.get_or_insert_default().search(search),
+            Question::Full(tick) => {
+                self.proving = Some(self.delivery.feed.fullness().after(tick).boxed());
+            }
+        }
+    }
+
+    fn say_handovers(&mut self) -> Result<(), Ended> {
+        loop {
+            let handover = self.stream.state.lock().session.poll_handover();
+            let Some(handover) = handover else { return Ok(()) };
+            self.say(handover)?;
         }
     }
 
     /// The reply is paid for. It passes the ticks that the stream lacks, but not the hand-overs.
     fn answer(&mut self, reply: Reply) -> Result<(), Ended> {
-        loop {
-            let handover = self.stream.state.lock().session.poll_handover();
-            let Some(handover) = handover else { break };
-            self.say(handover)?;
-        }
+        self.say_handovers()?;
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
             reply => self.delivery.say_paid(&self.stream, Frame::new(&reply)),

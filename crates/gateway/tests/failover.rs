@@ -350,18 +350,18 @@ fn doors_that_share_an_overload_get_fresh_actions_and_hardly_a_connection() {
 }
 
 #[test]
-fn doors_whose_shares_are_rarer_than_any_patience_cost_each_player_one_move() {
+fn doors_whose_shares_are_rarer_than_any_patience_move_nobody() {
     let mut town = Town::new(16, 48, 1);
     town.run(9500);
     town.moods.fill(Mood::Thin(6_000));
     town.connects = 0;
     town.run(25_000);
-    assert!(town.connects <= 48 * 5 / 4, "{} connections", town.connects);
+    assert_eq!(town.connects, 0);
     town.moods.fill(Mood::Honest);
     town.finish();
 }
 
-/// Sixteen such doors, whose 48 players have each left one and so know that the world is full.
+/// Sixteen such doors, whose 48 players have a proof that the world is full.
 fn full_town(mood: Mood) -> Town {
     let mut town = Town::new(16, 48, 1);
     town.run(9500);
@@ -404,25 +404,58 @@ fn a_full_world_keeps_nobody_at_a_door_that_only_says_busy() {
 }
 
 #[test]
-fn a_door_that_says_busy_at_random_lets_hardly_an_action_expire() {
-    for act_every_ms in [600, 1330] {
+fn a_door_that_says_busy_at_random_lets_no_action_expire() {
+    for act_every_ms in [300, 600, 1330] {
         let mut town = Town::new(4, 40, 1);
         town.run(3500);
         (town.moods[0], town.act_every_ms) = (Mood::Fickle, act_every_ms);
         town.run(30_000);
-        let sent = town.finish().len() / 4;
+        let longest = *town.finish().last().unwrap();
         let expired: usize = town.people.iter().map(|person| person.rejections.len()).sum();
-        println!("every {act_every_ms} ms: {expired} of {sent} expired");
-        assert!(expired * 50 < sent, "every {act_every_ms} ms: {expired} of {sent}");
+        println!("every {act_every_ms} ms: {expired} expired, and one waited {longest} ms");
+        assert_eq!(expired, 0, "actions expired in an idle world, at one every {act_every_ms} ms");
     }
 }
 
 #[test]
-fn a_cheat_that_rations_its_players_keeps_none_for_a_minute() {
+fn a_third_of_doors_that_say_busy_at_random_let_no_action_expire() {
+    let mut town = Town::new(13, 130, 1);
+    town.run(3500);
+    town.moods[..4].fill(Mood::Fickle);
+    town.run(30_000);
+    town.finish();
+    assert!(town.people.iter().all(|person| person.rejections.is_empty()));
+}
+
+#[test]
+fn a_cheat_that_rations_its_players_keeps_none_for_three_seconds_and_lets_no_action_expire() {
     let mut town = Town::new(4, 40, 1);
     town.run(3500);
     (town.moods[0], town.act_every_ms) = (Mood::Rationing, 300);
-    town.run(50_000);
+    town.run(3000);
+    assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+    town.run(47_000);
+    assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+    town.finish();
+    assert!(town.people.iter().all(|person| person.rejections.is_empty()));
+}
+
+#[test]
+fn a_proof_that_the_world_is_full_keeps_nobody_at_a_cheat_for_over_32_ticks() {
+    for mood in [Mood::Busy, Mood::Censor] {
+        let mut town = full_town(Mood::Thin(6_000));
+        town.moods[0] = mood;
+        town.run(23_000);
+        assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+    }
+}
+
+#[test]
+fn an_old_proof_keeps_nobody_at_a_cheat() {
+    let mut town = full_town(Mood::Thin(6_000));
+    town.moods.fill(Mood::Honest);
+    town.moods[0] = Mood::Busy;
+    town.run(9_000);
     assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
 }
 

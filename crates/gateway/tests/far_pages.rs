@@ -5,8 +5,8 @@ mod stage;
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
-    Changes, Config, Delivered, Feed, Gateway, LaneLoad, Limits, Lookup, LookupAnswer, OwnPast,
-    Refusals, Sender, Sentry, StateFeed, Summary, Ticks, Upstream,
+    Changes, Config, Delivered, Feed, Gateway, LaneLoad, Limits, Lookup, LookupAnswer,
+    NewestFullness, OwnPast, Refusals, Sender, Sentry, StateFeed, Summary, Ticks, Upstream,
 };
 use hollowmere_protocol::{
     Action, EntityId, Founding, Hash, Tick,
@@ -53,6 +53,10 @@ impl Feed for FarFeed {
 
     fn lane_load(&self) -> LaneLoad {
         self.0.lane_load()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.0.fullness()
     }
 
     fn delivered(&self, _: Delivered) {}

@@ -405,9 +405,8 @@ fn assert_no_tick_is_late(workload: &Workload) {
     assert_eq!(report.ticks_late, 0, "ticks are late\n{report}");
 }
 
-/// Known issue: see `journal/bugs/a-flooders-door.md`.
+/// `journal/bugs/a-flooders-door.md`
 #[test]
-#[should_panic(expected = "actions expired")]
 fn no_action_expires_at_a_flooders_door_with_any_seed() {
     for_each_seed("a-flooders-door", 18, |Judged { report, failures, .. }| {
         assert_only_time_is_lost(&failures);

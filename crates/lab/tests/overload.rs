@@ -97,3 +97,28 @@ fn on_such_links_no_tick_is_late_as_the_rush_begins() {
         assert_eq!(report.ticks_late, 0, "the rush makes ticks late");
     }
 }
+
+/// `journal/a-proof-of-fullness.md`
+#[test]
+fn an_overload_of_honest_doors_moves_few_players_also_behind_relays() {
+    [0, 1].into_par_iter().for_each(|relays| {
+        let workload: Workload = format!(
+            "name = 'four-times-the-cap'
+            seed = 1
+            world = {{ witnesses = 7, citizens = 1200, entities = 3000, state_mb = 1, tick_work = 224, relays = {relays} }}
+            network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+            simulator = {{ sharing_nothing = 0, ends_in_blackout = false }}
+            phase = [
+                {{ for_s = 6, online = 400, actions_per_s = 20, gateway_skew = 0.3, mix = {{ say = 1 }} }},
+                {{ for_s = 15, actions_per_s = 300 }},
+                {{ for_s = 6, actions_per_s = 20 }},
+            ]"
+        )
+        .parse()
+        .unwrap();
+        let Judged { report, .. } =
+            sim::judge(&sim::play(&workload, workload.simulator).unwrap()).unwrap();
+        assert!(report.phases[1].never_certified > 2_000, "the world is not full\n{report}");
+        assert!(report.moves.count <= 400 / 5, "{} moves\n{report}", report.moves.count);
+    });
+}

@@ -44,6 +44,8 @@ pub enum Topic {
     Lease = 6,
     /// What a witness knows of reopenings. Only over witnesses' links.
     Reopening = 7,
+    /// The newest proof that the world is full. Only for followers.
+    Fullness = 8,
 }
 
 type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;

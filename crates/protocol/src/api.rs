@@ -1,11 +1,11 @@
 //! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
 //!
-//! Only an [`Update`], a [`Named`], a [`Recalled`], a [`Standing`] and a [`Handover`] prove anything.
+//! Only an [`Update`], a [`Named`], a [`Recalled`], a [`Standing`], a [`Handover`] and a [`Fullness`] prove anything.
 //! A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
-    Action, ActionId, Area, Certificate, EntityId, EntityProof, Handover, Hash, ReceiptsProof,
-    Scene, SceneDelta, SceneError, Tick, Unseen, lean,
+    Action, ActionId, Area, Certificate, EntityId, EntityProof, Fullness, Handover, Hash,
+    ReceiptsProof, Scene, SceneDelta, SceneError, Tick, Unseen, lean,
     merkle::Proof,
     named::{Name, Named},
 };
@@ -75,6 +75,11 @@ pub enum Request {
         from: Tick,
         through: Tick,
         every_tick: bool,
+    },
+    /// Asks for one [`Fullness`] of a later tick than this, as soon as there is one. It replaces an open such request.
+    /// An older gateway refuses it as malformed, and goes on.
+    Full {
+        after: Tick,
     },
 }
 
@@ -159,6 +164,7 @@ pub enum Reply {
     Standing(Standing) = 12,
     /// The answer to a search: at least one tick of its range, rising. The last is as far as the witness has come.
     Found(Vec<Recalled>) = 13,
+    Full(Fullness) = 14,
 }
 
 /// A place in a gateway's line. The gateway keeps it for the same address and the same [`Follow`].

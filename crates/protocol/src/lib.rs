@@ -16,6 +16,7 @@ mod entity;
 mod epoch_founding;
 mod fate;
 mod founding;
+mod fullness;
 mod handover;
 mod hash;
 pub mod keys;
@@ -51,6 +52,7 @@ pub use entity::{
 pub use epoch_founding::EpochFounding;
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
+pub use fullness::{Fullness, FullnessShare};
 pub use handover::{
     Arrival, ChangeKind, CommitteeChange, HANDOVER_ID, Handover, HandoverError, Resize, SeatChange,
 };

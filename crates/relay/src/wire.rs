@@ -62,6 +62,8 @@ pub enum Request {
     PageHashes { tick: Tick, id: EntityId },
     /// `Option<Bytes>`.
     Page { tick: Tick, id: EntityId, number: u32 },
+    /// `Option<Fullness>`: the newest. A witness of 0.2.0 gives no answer.
+    Fullness,
 }
 
 /// The witness's word on itself.

@@ -3,8 +3,8 @@
 use hollowmere_governance::pledges::{Statement, pledger_id};
 use hollowmere_protocol::{
     Action, Arrival, Attestation, Certificate, Certified, ChangeKind, CommitteeChange, Founding,
-    HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick, Upgrade, WitnessId,
-    WorldParams,
+    Fullness, FullnessShare, HANDOVER_ID, Handover, Header, Resize, Roots, Seed, Signers, Tick,
+    Upgrade, WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
     pledge::Pledge,
 };
@@ -51,6 +51,13 @@ impl TestCommittee {
             signers.iter().map(|id| attest(&self.keys[usize::from(id)]).signature).collect();
         let signature = BlsSignature::sum(&shares).expect("there is a signer");
         Certificate { header, signers, signature }
+    }
+
+    /// Signed by the first so many witnesses, whether or not they are enough.
+    pub fn prove_full(&self, tick: Tick, signer_count: usize) -> Fullness {
+        let shares = self.keys.iter().map(|key| FullnessShare::sign(&self.founding, key, tick));
+        let shares = Vec::from_iter((0..).zip(shares).take(signer_count));
+        Fullness::sum(self.founding.committees.at(tick), &shares).expect("there is a signer")
     }
 
     /// Gives a seat to a new key from `first_tick` on, and returns the old key. From then on

@@ -1,7 +1,7 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
-    Lease, RoundTime, ahead,
+    Lease, NewestFullness, RoundTime, ahead,
     reopening::{Ceremony, Command, Refusal, View},
     rounds::Rounds,
     snapshot::Snapshots,
@@ -134,6 +134,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
+    pub(crate) fullness: NewestFullness,
     pub(crate) delivered: watch::Sender<RoundTime>,
     pub(crate) hops: watch::Sender<Option<u8>>,
     pub(crate) word: watch::Sender<Word>,
@@ -259,6 +260,10 @@ impl Handle {
         &self.door
     }
 
+    pub fn fullness(&self) -> &NewestFullness {
+        &self.fullness
+    }
+
     /// `None` while the disk is being opened.
     pub fn history_status(&self) -> Option<hollowmere_history::Status> {
         self.stores.borrow().as_ref().map(|stores| stores.history.status())
@@ -296,6 +301,9 @@ impl Handle {
         if let (Topic::Reopening, Some(ceremony)) = (topic, &self.ceremony) {
             return ceremony.lock().answer(&request).into();
         }
+        if topic == Topic::Fullness {
+            return encode(&self.fullness.ask()).into();
+        }
         if topic == Topic::Lease {
             let Ok(challenge) = decode(&request) else { return Bytes::new() };
             return commonware_macros::select! {
@@ -308,7 +316,7 @@ impl Handle {
                 Topic::History => Some(stores.history.answer(request).await),
                 _ if stores.snapshots.is_none() => None,
                 Topic::Snapshot => Some(stores.snapshots?.answer(request).await),
-                Topic::Handovers | Topic::Lease | Topic::Reopening => None,
+                Topic::Handovers | Topic::Lease | Topic::Reopening | Topic::Fullness => None,
                 Topic::Inputs => {
                     ahead::serve_inputs(self.watch_upcoming(), &stores.history, request).await
                 }

@@ -4,7 +4,9 @@ use crate::proof::SignedAnswer;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::{Channel, Outbox, To};
 use hollowmere_ordering::Standing;
-use hollowmere_protocol::{Attestation, Certificate, Founding, Hash, Tick, WitnessId, encode};
+use hollowmere_protocol::{
+    Attestation, Certificate, Founding, FullnessShare, Hash, Tick, WitnessId, encode,
+};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
@@ -33,6 +35,8 @@ pub enum Message {
         nonce: u64,
         answer: SignedAnswer,
     },
+    /// A witness of 0.2.0 cannot decode this, and so passes it over.
+    Full(FullnessShare),
 }
 
 /// Sent whenever there is news, and again for as long as a tick lacks its certificate.

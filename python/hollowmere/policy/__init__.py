@@ -26,8 +26,7 @@ class Policy:
         match event.type:
             case "act":
                 if self._sender.add(event, links.own is not None and event.first_tick <= links.newest + 1, now):
-                    for action in (event.action, *self._sender.take_pillions(links.newest, now)):
-                        links.submit(action)
+                    links.submit(event.action)
             case "settled":
                 self._sender.settle(event.action, event.is_expired, now)
             case "add":
@@ -73,16 +72,24 @@ class Policy:
             links.complain()
         if is_news := event.type == "tick" and event.tick > links.newest:
             has_receipt = sender.has_receipt
+            sender.busy.handle_news(event.tick)
             blame = sender.handle_tick(links.handle_news(event, now), event.age_ms, event.receipts, now)
             if blame or (has_receipt and not links.is_moving(now)):
                 links.set_blame(blame)
+            if has_receipt:
+                links.handle_receipt()
             if event.age_ms < TIMELY_MS:
                 links.handle_timely(now)
         links.handle(event, is_news, now)
+        if event.type == "full":
+            sender.busy.handle_proof(event.tick)
         links.steer(now)
         has_joined, links.has_joined = links.has_joined, False
         if has_joined:
-            sender.handle_move(links.left_for == "far", now)
+            sender.handle_move(links.left_for == "far")
+        # Not right after an answer, or a cheat could keep the client checking old proofs.
+        if (is_news or event.type == "refused") and (after := sender.busy.wanted_after(now)) is not None:
+            links.ask_full(after)
         if (has_joined or is_news) and links.own and not links.is_moving(now):
             for action in sender.release(links.newest, now):
                 links.submit(action)

@@ -33,5 +33,8 @@ class Backoff:
         """Gives up the free tries, and begins the pause anew."""
         self.owed_ticks, self.tried_at = max(self.owed_ticks, free * self.ticks_per_try), now
 
+    def refund(self) -> None:
+        self.owed_ticks = max(0, self.owed_ticks - self.ticks_per_try)
+
     def handle_good_tick(self) -> None:
         self.owed_ticks = max(0, self.owed_ticks - 1)

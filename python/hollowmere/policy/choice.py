@@ -97,6 +97,10 @@ class Choice:
         self._rest_ticks = REST_TICKS << self._departures
         self._departures = min(self._departures + 1, DOUBLINGS_MAX)
 
+    @property
+    def has_departed(self) -> bool:
+        return self._departures > 0
+
     def handle_timely_tick(self) -> bool:
         """Returns whether the search may go on."""
         self._rest_ticks = max(0, self._rest_ticks - 1)

@@ -4,6 +4,7 @@ A client that doubts its own link keeps it, opens a rival, and takes each tick f
 """
 
 from dataclasses import dataclass
+from math import isqrt
 from typing import Literal
 
 from .backoff import Backoff
@@ -36,6 +37,10 @@ MOVES_KEPT = 3
 # The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload.
 DOUBTS_FREE = 3
 SILENCES_FREE = 1
+# The budget's free tries for a search after a departure. Departures come in herds.
+SEARCH_FREE = 1
+# The pace's free tries for a tick that is overdue at a witness that talks. That is most often so everywhere.
+OVERDUE_FREE = 1
 
 # A probe times a ping, and becomes a candidate by its hello, as a scout becomes a rival. A courier brings actions.
 Role = Literal["rival", "probe", "candidate", "scout", "courier"]
@@ -70,6 +75,8 @@ class Link:
     has_own_kept_up: bool = False
     # Whether it gets a copy of each action, since the own link is silent or far behind.
     is_carrying: bool = False
+    # Whether it has been asked for a proof that the world is full, and has sent none since.
+    owes_proof: bool = False
 
     @property
     def verdict_at(self) -> int:
@@ -102,6 +109,8 @@ class Links:
         # The links that were given up since the newest tick.
         self.opinions = 0
         self._dialled = self._couriers_due = 0
+        # Whether one has gone since the last receipt.
+        self._has_sent_courier = False
         # The first gateway, until a courier has taken a join there.
         self._first_door = settings.gateways[:1]
         # Ticks in a row that were not timely, and the least age at which one of them came.
@@ -112,10 +121,10 @@ class Links:
 
         # For every connection that is opened while the own witness talks.
         self._budget = Backoff(24_000 + 24 * settings.luck, 1, 10)
-        # For a connection after a lost one, and for a silence. Neither waits for the budget.
-        self._redials = Backoff(share(2200), 0, 3)
+        # For every link that asks for ticks, be it paid from the budget or not.
+        self._pace = Backoff(share(1100), 1, 3)
+        # A silence does not wait for the budget.
         self._silences = Backoff(share(6500), 3, 30)
-        self._has_lost_one = False
         # The links that were opened in turn for the same trouble, with no tick and no verdict between them.
         self._tries = 0
         # No tick is overdue before this.
@@ -161,6 +170,11 @@ class Links:
         links = [it for it in (self._own, self._second) if it and (it is self._own or it.is_carrying)]
         self.outputs += [Output("submit", it.id, action=action) for it in links]
 
+    def ask_full(self, after: int) -> None:
+        if self.own and not self.own.owes_proof:
+            self.own.owes_proof = True
+            self.outputs.append(Output("ask_full", self.own.id, after=after))
+
     def complain(self) -> None:
         """An overload delays recalls at every witness, and each move would begin the search anew."""
         self.set_blame(self._blame or "slow")
@@ -180,6 +194,11 @@ class Links:
                     self._send_copies(link, now)
                 self.outputs.append(self._hello(link) if link.has_stream else link.ping(now))
             case "not_ready":
+                # Unlike a dead gateway, this one has paid for a handshake, and may be behind because of all who try it.
+                # A login that waits says that the world has halted, so it keeps its tries.
+                if self._newest_at is not None:
+                    self._pace.spend(self._pace_free(), now)
+                self._handle_busy(now)
                 self.line.handle_not_ready(link.gateway, now)
                 self.choice.handle_not_ready(link.gateway)
                 self._stalled.add(link.gateway)
@@ -198,6 +217,8 @@ class Links:
                         self._couriers_due = 1
             case "status" if link.has_stream:
                 self._handle_status(link, event.newest, now)
+            case "full":
+                link.owes_proof = False
             case "pong":
                 self._handle_pong(link, now)
             case "tick":
@@ -206,10 +227,8 @@ class Links:
                 self._sender.handle_refusal(event.action, event.reason, now)
                 if event.reason == "join_elsewhere" or (event.reason == "busy" and self._sender.is_wary):
                     self.set_blame("blocking")
-                # In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do
-                # that for ever.
-                elif event.reason == "busy" and self._budget.level(DOUBTS_FREE) < 0:
-                    self._budget.rest(DOUBTS_FREE, now)
+                elif event.reason == "busy":
+                    self._handle_busy(now)
             case "crowded" if link is self._own or link.role == "rival":
                 link.crowded_tries = CROWDED_TRIES
                 # In a full world every gateway says so at a hello, and each move would pay for the next.
@@ -217,6 +236,11 @@ class Links:
                     link.passes = CROWDED_TRIES
             case "crowded":
                 self._close_second()
+
+    def _handle_busy(self, now: int) -> None:
+        """In an overload every witness is late and slow. A cheat must not be able to put off a pause that runs."""
+        if self._budget.level(DOUBTS_FREE) < 0:
+            self._budget.rest(DOUBTS_FREE, now)
 
     def _hello(self, link: Link) -> Output:
         """If more have stalled than can well be bad, the world has halted, and no gateway could replay that to all."""
@@ -301,9 +325,15 @@ class Links:
         """The wall clock may bring the next tick forward, since the monotonic one stands still in a sleep."""
         self._due_at = min(self._due_at, now - age_ms + self._settings.tick_ms)
 
+    def handle_receipt(self) -> None:
+        """A courier that has got through costs no try, or each censor in a run would use up two."""
+        if self._has_sent_courier:
+            self._budget.refund()
+        self._has_sent_courier = False
+
     def handle_timely(self, now: int) -> None:
         self._timely_ticks += 1
-        self._redials.handle_good_tick()
+        self._pace.handle_good_tick()
         self._silences.handle_good_tick()
         if self._sender.is_content(now) and not (self.own and self.own.crowded_tries > 0):
             self._budget.handle_good_tick()
@@ -353,7 +383,6 @@ class Links:
             self._tie(False, now)
 
     def _handle_lost(self, link: Link, has_lied: bool, now: int) -> None:
-        self._has_lost_one |= link.has_stream
         self.choice.round_trips_ms[link.gateway] = NEVER
         if has_lied:
             self.choice.liars.add(link.gateway)
@@ -445,7 +474,7 @@ class Links:
         elif (
             self._couriers_due and self.own and self._has_room() and now >= self._budget.ready_at(self._couriers_free())
         ):
-            self._couriers_due -= 1
+            self._couriers_due, self._has_sent_courier = self._couriers_due - 1, True
             self._budget.spend(self._couriers_free(), now)
             # A join for one door's own slot has put that door first.
             if self._first_door and self._sender.has_redirected:
@@ -468,7 +497,7 @@ class Links:
         """A courier costs a gateway no stream, so it may go on where rivals have stopped, past every possible cheat."""
         return DOUBTS_FREE + max(len(self.choice.order) // 3 + 1, 4) + 2
 
-    def _redials_free(self) -> int:
+    def _pace_free(self) -> int:
         """Leavers' addresses stay among those to try, so each newcomer brings one more free try."""
         return clamp(len(self.choice.order), 4, FREE_TRIES_MAX)
 
@@ -484,17 +513,17 @@ class Links:
         if (due_at := self.line.due_at) is not None:
             return min(max(due_at, held_until, unanswered_at), self.line.urgent_at)
         wanted_at = min(self._doubt_at(self.own), self._blame_at()) if self.own else unanswered_at
-        return max(
-            wanted_at, held_until, self._redials.ready_at(self._redials_free()) if self._is_redial() else LONG_AGO
-        )
+        patient_until = min(self._pace.ready_at(OVERDUE_FREE), unanswered_at) if self._has_asked_another() else LONG_AGO
+        return max(wanted_at, held_until, self._pace.ready_at(self._pace_free()), patient_until)
 
-    def _is_redial(self) -> bool:
-        """A connection that goes unanswered counts as lost, though it is kept: it may lie in a gateway's queue."""
-        return self._has_lost_one or (self._own is not None and not self.own)
+    def _has_asked_another(self) -> bool:
+        """Whether a rival has already been tried for the tick that is overdue."""
+        return self.own is not None and self._tries > 0 and not self._blame
 
     def _doubt_at(self, own: Link) -> int:
-        # One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
-        spread_ms = self._settings.luck >> min(self._late_ticks // 2, 10)
+        # One late tick must not bring every player at once, and the less late, the more common it is.
+        # But no witness may keep all ticks just short of that.
+        spread_ms = isqrt(900 * self._settings.luck) >> min(self._late_ticks // 2, 10)
         overdue_at = max(self._due_at + TIMELY_MS + spread_ms, self._grace_until)
         was_timely = self._timely_ticks >= MEMORY_TICKS
         slid_at = self._due_at + (FIRST_SLIDE_MS + spread_ms if was_timely else self._late_ms_least + SLIDE_MS)
@@ -512,7 +541,9 @@ class Links:
     def _held_until(self, rival: Link) -> int:
         """A witness that does not even answer is soon replaced, unless the own link has fallen silent too."""
         is_mute = not self.own or self.own.heard_at >= rival.heard_at + SILENCE_MS
-        doublings = clamp(self._tries + max(self._budget.level(DOUBTS_FREE), 0) - (3 if self.own else 1), 0, 4)
+        # One that answers is kept longer once three witnesses agree that the world is late.
+        quick_tries = 1 if not self.own else 0 if rival.greeting_ms is not None and len(self._stalled) > 2 else 3
+        doublings = clamp(self._tries + max(self._budget.level(DOUBTS_FREE), 0) - quick_tries, 0, 4)
         hold_ms = min(TRIAL_MS << doublings, TRIAL_MS_MAX if is_mute else HOLD_MS_MAX)
         return max(rival.verdict_at, rival.trial_at + hold_ms)
 
@@ -531,9 +562,8 @@ class Links:
             # A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
             if not self._blame:
                 self._late_ms_least, self._timely_ticks = now - self._due_at, 0
-        if self._is_redial():
-            self._redials.spend(self._redials_free(), now)
-        self._has_lost_one = False
+        is_patient = self._has_asked_another() and not self.is_silent(now)
+        self._pace.spend(OVERDUE_FREE if is_patient else self._pace_free(), now)
         self._tries += not self._tries or self._rival is not None
         # An overdue tick can open the rival just before the silence would.
         follows_silence = is_first_rival and self.is_silent(now + SILENCE_MS // 2)
@@ -570,11 +600,13 @@ class Links:
                 other = self.choice.next(own.gateway)
                 self.choice.round_trips_ms[other] = NEVER
                 self._dial(other, "probe", TRIAL_MS_MAX, now)
-        elif seeks_near and self._budget.level(DOUBTS_FREE) < 0:
+        elif seeks_near and self._budget.level(SEARCH_FREE if self.choice.has_departed else DOUBTS_FREE) < 0:
             if (gateway := self.choice.worth_probing(own.gateway, own.round_trip_ms)) is None:
                 return
             self.outputs.append(own.ping(now))
             if self._has_room() and own.pings > PINGS_MIN:
+                if self.choice.has_departed:
+                    self._budget.spend(SEARCH_FREE, now)
                 self.choice.handle_probe(gateway)
                 self._dial(gateway, "probe", TRIAL_MS_MAX, now)
 

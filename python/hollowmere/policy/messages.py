@@ -15,7 +15,7 @@ Why = Literal["lost", "silent", "stale", "far", "crowded", "swallowing"]
 # fmt: off
 InputType = Literal[
     "timeout", "opened", "heard", "status", "pong", "tick", "refused", "wait", "crowded", "lost", "act", "settled",
-    "not_ready", "unhelpful", "add", "remove",
+    "not_ready", "full", "unhelpful", "add", "remove",
 ]
 # fmt: on
 
@@ -59,9 +59,10 @@ class Input(NamedTuple):
 
 
 class Output(NamedTuple):
-    type: Literal["dial", "hello", "ping", "submit", "close", "joined", "left"]
+    type: Literal["dial", "hello", "ping", "submit", "ask_full", "close", "joined", "left"]
     link: int = 0
     gateway: int = 0
     action: int = 0
     spare_ticks: int = 0
+    after: int = 0
     why: Why | None = None

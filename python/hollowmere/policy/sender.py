@@ -18,8 +18,6 @@ OVERDRAFT = 4 * COPY
 LATE_MS, STALL_MS = 2000, 1600
 # For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 LULL_TICKS = 3
-# A door that refuses one action so often, and no other, has singled it out.
-PICKY_REFUSALS = 3
 # After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored.
 IGNORED_TICKS = 5
 # The same while the client is wary.
@@ -28,9 +26,6 @@ IGNORED_AGAIN_TICKS = 2
 WARY_MAX = 2
 # What a refusal other than `busy` adds to an action's misses.
 REFUSAL_MISSES = 2
-# A pillion is an old action that rides behind a new one. So many begin a spell, are earned by one's receipt, are saved.
-PILLIONS_FIRST, PILLIONS_EARNED, PILLIONS_MAX = 8, 3, 16
-PILLIONS_AT_ONCE = 2
 # For so long after it has admitted an action, a door turns copies away.
 DUPLICATE_MS = 1000
 
@@ -46,8 +41,6 @@ class Waiting:
     give_up_at: int
     # None while it is held back.
     sent_at: int | None = None
-    # Whether the last copy rode behind a new action, and so was expected to be refused.
-    is_pillion: bool = False
     # At the own witness.
     misses: int = 0
     # Whether it has missed a tick, at whichever witness.
@@ -82,14 +75,14 @@ class Sender:
         self._waiting: list[Waiting] = []
         # The action that was signed last, and when one last had more than one miss.
         self._newest, self._late_at = 0, LONG_AGO
-        self._rate, self._credit, self._quiet_ticks, self._pillions = RATE_MAX, 3 * RATE_MAX, 0, 0
+        self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
         self._credited_at = self._halved_at = self._refused_at = self._stalled_at = LONG_AGO
         # A door has said `busy` since the last tick.
         self._is_paused = False
         # The ticks with credit since the last receipt, and those in a row with an overdue, unrefused action.
         self._barren_ticks = self._ignored_ticks = 0
         # The own witness followed one that ignored actions, or was only nearer, and has yet to deliver one by itself.
-        self.is_wary = False
+        self._is_wary = False
         # Of how many more witnesses the client may be wary. A punctual receipt renews that.
         self._wary_left = WARY_MAX
         # Of the citizen's allowance, as its receipts show.
@@ -111,8 +104,12 @@ class Sender:
         return self._ignored_ticks >= IGNORED_TICKS
 
     @property
+    def is_wary(self) -> bool:
+        return self._is_wary and not self.busy.is_full
+
+    @property
     def is_ignored_again(self) -> bool:
-        return self.is_wary and self._ignored_ticks >= IGNORED_AGAIN_TICKS
+        return self._is_wary and self._ignored_ticks >= IGNORED_AGAIN_TICKS
 
     def add(self, act: Input, may_send: bool, now: int) -> bool:
         """Returns whether to send it now. `may_send` is false if no witness could take it."""
@@ -129,20 +126,6 @@ class Sender:
         self._credit, waiting.sent_at = self._credit - COPY, now
         return True
 
-    def take_pillions(self, newest: int, now: int) -> list[int]:
-        """The held actions that follow one which was just added and sent."""
-        if not self.busy.is_doubtful(now) or any(it.is_urgent for it in self._waiting):
-            return []
-        held = [it for it in self._waiting if it.is_held(now)]
-        # If most were held for want of credit, the player asks too much, and pillions would undo that brake.
-        if 2 * sum(it.refusals == 0 for it in held) > len(held):
-            return []
-        riding = [it for it in held if it.first_tick <= newest + 1][: min(self._pillions, PILLIONS_AT_ONCE)]
-        for it in riding:
-            it.sent_at, it.dropped_at, it.is_pillion = now, NEVER, True
-        self._pillions -= len(riding)
-        return [it.action for it in riding]
-
     def release(self, newest: int, now: int) -> list[int]:
         """The held actions that the credit allows, and that a door which holds the tick `newest` would take."""
         self._is_shedding &= any(it.is_held(now) for it in self._waiting)
@@ -157,7 +140,7 @@ class Sender:
         for it in (it for it in held if it.first_tick <= newest + 1):
             if self._is_paused or self._credit < COPY - OVERDRAFT * it.is_urgent:
                 break
-            self._credit, it.sent_at, it.dropped_at, it.is_pillion = self._credit - COPY, now, NEVER, False
+            self._credit, it.sent_at, it.dropped_at = self._credit - COPY, now, NEVER
             released.append(it.action)
         return released
 
@@ -176,15 +159,15 @@ class Sender:
                 copies.append(it.action)
         return copies
 
-    def handle_move(self, is_nearer: bool, now: int) -> None:
-        """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
-        self._rate = min(2 * self._rate, RATE_MAX)
+    def handle_move(self, is_nearer: bool) -> None:
+        """The new witness has seen none of the actions, and without a proof the refusals were the last one's alone."""
+        self._rate = self._rate if self.busy.is_full else RATE_MAX
         self._credit, self._is_paused = max(self._credit, self._rate, COPY), False
-        self.is_wary = (is_nearer or self._ignored_ticks >= IGNORED_AGAIN_TICKS) and self._wary_left > 0
-        self.is_wary &= not self.busy.is_full(now)
-        self._wary_left -= self.is_wary
+        self._is_wary = (is_nearer or self._ignored_ticks >= IGNORED_AGAIN_TICKS) and self._wary_left > 0
+        self._is_wary &= not self.busy.is_full
+        self._wary_left -= self._is_wary
         self.patience.handle_move()
-        self.busy.handle_move(now)
+        self.busy.handle_move()
         for it in self._waiting:
             it.take_back()
 
@@ -194,8 +177,6 @@ class Sender:
         if not it or it.sent_at is None or reason in ("duplicate", "number_used"):
             return
         sent_at, it.sent_at = it.sent_at, None
-        if it.is_pillion and reason == "busy":
-            return
         it.refusals, it.fresh_until, it.is_delayed, self._refused_at = it.refusals + 1, now, True, now
         it.is_redirected |= reason == "join_elsewhere"
         if reason in ("busy", "over_allowance"):
@@ -205,9 +186,7 @@ class Sender:
             if sent_at > self._halved_at:
                 self._rate, self._halved_at = max(self._rate // 2, RATE_MIN), now
             self._quiet_ticks = 0
-            if not self.busy.is_recent(now):
-                self._pillions = max(self._pillions, PILLIONS_FIRST)
-            self.busy.handle_refusal(it.refusals == 1, now)
+            self.busy.handle_refusal(now)
         else:
             it.misses += REFUSAL_MISSES
             self.patience.handle_miss(it.misses)
@@ -229,16 +208,12 @@ class Sender:
             is_rush = now < self._credited_at + self._tick_ms // 2
             misses = max(it.misses - is_rush, it.is_delayed)
             self.patience.handle_receipt(-1 if it.is_shared else misses)
-            self.is_wary &= it.is_shared
+            self._is_wary &= it.is_shared
             if not it.is_shared and misses == 0:
                 self._wary_left = WARY_MAX
-            if self.busy.handle_receipt(LONG_AGO if it.sent_at is None else it.sent_at, now):
-                # What those doors kept out is old by now, and its last call must not wait for a lull.
-                self._refused_at = LONG_AGO
+            self.busy.handle_receipt()
             self._barren_ticks = self._ignored_ticks = 0
             self._credit += REFUND
-            if it.is_pillion:
-                self._pillions = min(self._pillions + PILLIONS_EARNED, PILLIONS_MAX)
 
     def handle_tick(self, since_last_ms: int, age_ms: int, receipts: int, now: int) -> Blame | None:
         """Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick."""
@@ -263,18 +238,14 @@ class Sender:
                     it.sent_at = None
             if self._spent == ALLOWANCE_BURST:
                 it.dropped_at = min(it.dropped_at, now)
-        if has_missed and not self.has_receipt:
-            self.busy.handle_miss(now)
+        has_missed &= not self.has_receipt
         is_clearing = self._is_clearing(now)
         if now >= self._credited_at + self._tick_ms // 2:
             self._add_credit(now)
             is_ignored = any(it.is_overdue for it in alive) and not is_clearing and not self._is_refused(now)
             self._ignored_ticks = self._ignored_ticks + 1 if is_ignored else 0
 
-        may_deliver = any(it.sent_at is not None for it in alive)
-        refusals = [it.refusals for it in alive if it.refusals]
-        is_picky = len(refusals) == 1 and refusals[0] >= PICKY_REFUSALS
-        for_refusals = self.busy.handle_tick(may_deliver, is_picky, is_clearing, now)
+        for_refusals: Blame | None = "blocking" if self.busy.handle_tick(has_missed, is_clearing, now) else None
         for_misses = self._judge_misses(since_last_ms < self._tick_ms // 2, now) if counts else None
         return (for_refusals or for_misses) if for_misses in (None, "slow") else for_misses
 
@@ -291,22 +262,23 @@ class Sender:
             if it.misses > 1:
                 it.take_back()
         # Whether a door that says `busy` is shut is for `Busy` to judge.
-        if self.busy.is_recent(now) or self.busy.is_full(now):
+        if self.busy.is_full:
+            return None
+        if self.busy.is_recent(now):
             return "slow"
         if blame == "swallowing" and not self._is_refused(now):
             return blame
         return "slow" if self._barren_ticks < LULL_TICKS else "blocking"
 
     def _may_go(self, now: int) -> list[Waiting]:
-        """The held actions that need not wait for room. While the door says `busy`, those are the fresh ones."""
+        """The held actions that need not wait for room. While the world is proved full, those are the fresh ones."""
         held = [it for it in self._waiting if it.is_held(now)]
-        # The backlog of a stall is no overload: it is gone once it has been sent.
-        if (self._is_clearing(now) and not self.busy.is_full(now)) or self.busy.has_room(now):
+        if not self.busy.is_full:
             return held
         return [it for it in held if it.is_urgent or self._is_tried(it, now) or now < it.fresh_until]
 
     def _is_tried(self, waiting: Waiting, now: int) -> bool:
-        return waiting.action == self._newest and (not self.busy.is_rationed(now) or now >= waiting.last_call_at)
+        return waiting.action == self._newest and now >= waiting.last_call_at
 
     def _find(self, action: int) -> Waiting | None:
         return next((it for it in self._waiting if it.action == action), None)

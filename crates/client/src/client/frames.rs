@@ -2,8 +2,10 @@
 
 use super::{Client, small};
 use crate::{
-    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs, doors::shuts_out,
-    policy::Input, verify::verify_certificate,
+    Event, Health, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs,
+    doors::shuts_out,
+    policy::Input,
+    verify::{verify_certificate, verify_fullness},
 };
 use hollowmere_protocol::{
     Epoch, Founding, Handover, HandoverError, Tick,
@@ -68,7 +70,7 @@ impl Client {
                 None => Input::Heard { link },
             },
             Reply::Refusal(_) if wire.skip_from.is_none() => Input::Heard { link },
-            // An older gateway's answer to `Request::Lean` or `Request::Inquire`.
+            // An older gateway's answer to `Request::Lean`, `Request::Inquire` or `Request::Full`.
             Reply::Refusal(Refusal { action: None, .. })
                 if !wire.has_answered || std::mem::take(&mut wire.has_inquired) =>
             {
@@ -120,6 +122,15 @@ impl Client {
             Reply::Filler => {
                 wire.fillers_owed = api::FILLED_ACTIONS;
                 Input::Heard { link }
+            }
+            // A false proof is as good as none, and the link is asked for no other.
+            Reply::Full(proof) => {
+                let is_owed = std::mem::take(&mut wire.owes_fullness);
+                let cache = self.config.certificates.as_deref();
+                match is_owed && verify_fullness(&proof, &self.founding, cache) {
+                    true => Input::Full { link, tick: small(proof.tick.0) },
+                    false => Input::Heard { link },
+                }
             }
             Reply::Crowded => Input::Crowded { link },
             Reply::Goodbye(goodbye) => {

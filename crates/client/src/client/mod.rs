@@ -39,8 +39,9 @@ struct Wire {
     /// What its hello said. `None` if it has said none.
     skip_from: Option<Tick>,
     has_answered: bool,
-    /// Whether it may still refuse an inquiry.
+    /// Whether it may still refuse an inquiry, or a request for a proof that the world is full.
     has_inquired: bool,
+    owes_fullness: bool,
     asked: inquiry::Asked,
     /// By its last status.
     newest: Tick,
@@ -219,7 +220,7 @@ impl Client {
         self.earlier = Some(earlier);
     }
 
-    /// Whether the witness has lately said that the world is too busy for an action. While that lasts, the client sends
+    /// Whether the witness has lately said that the world is too busy for an action. If it proves that, the client sends
     /// only the newest actions, and older ones may expire unsent. Each still gets its fate.
     pub fn is_busy(&self) -> bool {
         self.policy.is_busy(small(self.now.instant.as_ms()))
@@ -351,6 +352,7 @@ impl Client {
                     skip_from,
                     has_answered: false,
                     has_inquired: false,
+                    owes_fullness: false,
                     asked: inquiry::Asked::default(),
                     newest: Tick(0),
                     owes_record: false,
@@ -377,6 +379,11 @@ impl Client {
                     wire.fillers_owed -= 1;
                     self.request(link, &Request::Filler);
                 }
+            }
+            Output::AskFull { link, after } => {
+                let wire = self.wire(link).expect("the link is open");
+                (wire.has_inquired, wire.owes_fullness) = (true, true);
+                self.request(link, &Request::Full { after: Tick(after as u64) });
             }
             Output::Close { link } => {
                 self.wires.retain(|wire| wire.id != link);

@@ -44,6 +44,10 @@ impl Backoff {
         self.tried_at = now;
     }
 
+    pub fn refund(&mut self) {
+        self.owed_ticks = (self.owed_ticks - self.ticks_per_try).max(0);
+    }
+
     pub fn handle_good_tick(&mut self) {
         self.owed_ticks = (self.owed_ticks - 1).max(0);
     }

@@ -160,6 +160,10 @@ impl Choice {
         self.departures = (self.departures + 1).min(DOUBLINGS_MAX);
     }
 
+    pub fn has_departed(&self) -> bool {
+        self.departures > 0
+    }
+
     /// Returns whether the search may go on.
     pub fn handle_timely_tick(&mut self) -> bool {
         self.rest_ticks = (self.rest_ticks - 1).max(0);

@@ -88,6 +88,11 @@ pub enum Input {
     Crowded {
         link: LinkId,
     },
+    /// A proof that this tick was full, which must be verified.
+    Full {
+        link: LinkId,
+        tick: i64,
+    },
     /// The goodbye of that name.
     NotReady {
         link: LinkId,
@@ -129,6 +134,7 @@ pub enum Output {
     Hello { link: LinkId, spare_ticks: u64 },
     Ping { link: LinkId },
     Submit { link: LinkId, action: ActionNumber },
+    AskFull { link: LinkId, after: i64 },
     Close { link: LinkId },
     Joined { gateway: Gateway },
     Left { gateway: Gateway, why: Why },
@@ -170,10 +176,14 @@ impl Policy {
                 is_news = tick > links.newest;
                 let has_applied = sender.has_receipt();
                 if is_news {
+                    sender.busy.handle_news(tick);
                     let since_last_ms = links.handle_news(tick, age_ms, is_bare, now);
                     let blame = sender.handle_tick(since_last_ms, age_ms, receipts, now);
                     if blame.is_some() || (has_applied && !links.is_moving(now)) {
                         links.set_blame(blame);
+                    }
+                    if has_applied {
+                        links.handle_receipt();
                     }
                     if age_ms < TIMELY_MS {
                         links.handle_timely(sender, now);
@@ -197,6 +207,10 @@ impl Policy {
                 links.handle_wait(link, ahead, return_ms, sender, now)
             }
             Input::Crowded { link } => links.handle_crowded(link, now),
+            Input::Full { link, tick } => {
+                links.handle_full(link, now);
+                sender.busy.handle_proof(tick);
+            }
             Input::Lost { link, has_lied } => links.handle_lost(link, has_lied, now),
             Input::NotReady { link } => {
                 links.handle_not_ready(link, now);
@@ -209,9 +223,6 @@ impl Policy {
                 let may_send = links.own().is_some() && first_tick <= links.newest + 1;
                 if sender.add(action, is_urgent, (life_ms, first_tick), may_send, now) {
                     links.submit(action);
-                    for pillion in sender.take_pillions(links.newest, now) {
-                        links.submit(pillion);
-                    }
                 }
                 return;
             }
@@ -222,7 +233,13 @@ impl Policy {
         links.steer(sender, now);
         let has_joined = std::mem::take(&mut links.has_joined);
         if has_joined {
-            sender.handle_move(links.left_for == Why::Far, now);
+            sender.handle_move(links.left_for == Why::Far);
+        }
+        // Not right after an answer, or a cheat could keep the client checking old proofs.
+        if (is_news || matches!(input, Input::Refused { .. }))
+            && let Some(after) = sender.busy.wanted_after(now)
+        {
+            links.ask_full(after);
         }
         if (has_joined || is_news) && links.own().is_some() && !links.is_moving(now) {
             for action in sender.release(links.newest, now) {
@@ -259,7 +276,7 @@ impl Policy {
         self.links.opinions + 1 >= self.links.gateways_for(4)
     }
 
-    /// Takes the seat that a gateway names. That changes only what is said of a halt, and no output.
+    /// Takes the seat that a gateway names. Gateways of one seat are one opinion on whether the world is late.
     pub fn handle_seat(&mut self, gateway: Gateway, seat: Option<WitnessId>) {
         self.links.seats.insert(gateway, seat);
     }

@@ -5,12 +5,8 @@
 //! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
 //! sent after its life, so no backlog outlasts its cause by more than that.
 //!
-//! While the door says `busy`, the citizen's share is for fresh actions. One that was refused or held back waits until
-//! [`Busy`] shows room or another witness is the own one, and otherwise expires. Only the newest is sent again, to test a
-//! door that has yet to show that it shares.
-//!
-//! A door that refuses at random has room all the same. So old actions also ride as *pillions* right behind a new one,
-//! which has then used the share if there is one. That goes on for as long as a third of them get through.
+//! While the world is proved full, the citizen's share is for fresh actions. One that was refused or held back waits
+//! until the proof has lapsed, and otherwise expires. Only the newest is sent again, in its last call.
 //!
 //! Neither that thrift nor patience may use an action's life up, so in its second half the action has its *last call*.
 //! If it is *stuck*, it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
@@ -46,8 +42,6 @@ const LATE_MS: Ms = 2000;
 const STALL_MS: Ms = 1600;
 /// For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
 const LULL_TICKS: i64 = 3;
-/// A door that refuses one action so often, and no other, has singled it out.
-const PICKY_REFUSALS: i64 = 3;
 /// After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored.
 const IGNORED_TICKS: i64 = 5;
 /// The same while the client is wary.
@@ -56,11 +50,6 @@ const IGNORED_AGAIN_TICKS: i64 = 2;
 const WARY_MAX: i64 = 2;
 /// What a refusal other than `busy` adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: i64 = 2;
-/// The pillions that a spell of refusals begins with, that one's receipt earns, and that can be saved.
-const PILLIONS_FIRST: i64 = 8;
-const PILLIONS_EARNED: i64 = 3;
-const PILLIONS_MAX: i64 = 16;
-const PILLIONS_AT_ONCE: usize = 2;
 /// For so long after it has admitted an action, a door turns copies away.
 const DUPLICATE_MS: Ms = 1000;
 
@@ -73,7 +62,6 @@ pub struct Sender {
     rate: i64,
     quiet_ticks: i64,
     credit: i64,
-    pillions: i64,
     /// Ticks can come in a rush, which brings no more credit than one.
     credited_at: Ms,
     /// One full door refuses many actions, and only those sent after this halve the rate again.
@@ -110,8 +98,6 @@ struct Waiting {
     give_up_at: Ms,
     /// `None` while it is held back.
     sent_at: Option<Ms>,
-    /// Whether the last copy rode behind a new action, and so was expected to be refused.
-    is_pillion: bool,
     /// At the own witness.
     misses: i64,
     /// Whether it has missed a tick, at whichever witness.
@@ -137,7 +123,6 @@ impl Sender {
             rate: RATE_MAX,
             quiet_ticks: 0,
             credit: 3 * RATE_MAX,
-            pillions: 0,
             credited_at: LONG_AGO,
             halved_at: LONG_AGO,
             is_paused: false,
@@ -170,7 +155,7 @@ impl Sender {
     }
 
     pub fn is_wary(&self) -> bool {
-        self.is_wary
+        self.is_wary && !self.busy.is_full()
     }
 
     pub fn is_ignored_again(&self) -> bool {
@@ -200,7 +185,6 @@ impl Sender {
             last_call_at: now + life_ms / 2,
             give_up_at: now + life_ms,
             sent_at: is_sent.then_some(now),
-            is_pillion: false,
             misses: 0,
             is_overdue: false,
             is_delayed: false,
@@ -211,24 +195,6 @@ impl Sender {
         };
         self.waiting.insert(if is_urgent { urgent } else { self.waiting.len() }, waiting);
         is_sent
-    }
-
-    /// The held actions that follow one which was just added and sent.
-    pub fn take_pillions(&mut self, newest: i64, now: Ms) -> Vec<ActionNumber> {
-        // If most were held for want of credit, the player asks too much, and pillions would undo that brake.
-        let held = self.waiting.iter().filter(|it| it.is_held(now));
-        let is_braked = held.map(|it| if it.refusals == 0 { 1 } else { -1 }).sum::<i64>() > 0;
-        let may_ride =
-            self.busy.is_doubtful(now) && !is_braked && self.waiting.iter().all(|it| !it.is_urgent);
-        let count = if may_ride { self.pillions as usize } else { 0 };
-        let held = self.waiting.iter_mut().filter(|it| it.is_held(now));
-        let riding =
-            held.filter(|it| it.first_tick <= newest + 1).take(count.min(PILLIONS_AT_ONCE));
-        Vec::from_iter(riding.map(|it| {
-            (it.sent_at, it.dropped_at, it.is_pillion) = (Some(now), NEVER, true);
-            self.pillions -= 1;
-            it.action
-        }))
     }
 
     /// The held actions that the credit allows, and that a door which holds the tick `newest` would take.
@@ -251,7 +217,7 @@ impl Sender {
                 break;
             }
             self.credit -= COPY;
-            (waiting.sent_at, waiting.dropped_at, waiting.is_pillion) = (Some(now), NEVER, false);
+            (waiting.sent_at, waiting.dropped_at) = (Some(now), NEVER);
             released.push(waiting.action);
         }
         released
@@ -259,12 +225,9 @@ impl Sender {
 
     /// Tells the held actions that may be sent now from those that must wait for room.
     fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
-        // The backlog of a stall is no overload: it is gone once it has been sent.
-        let is_clearing = self.is_clearing(now) && !self.busy.is_full(now);
-        let has_room = is_clearing || self.busy.has_room(now);
-        let (newest, is_rationed) = (self.newest, self.busy.is_rationed(now));
+        let (newest, has_room) = (self.newest, !self.busy.is_full());
         move |it| {
-            let is_tried = it.action == newest && (!is_rationed || now >= it.last_call_at);
+            let is_tried = it.action == newest && now >= it.last_call_at;
             it.is_held(now) && (has_room || it.is_urgent || is_tried || now < it.fresh_until)
         }
     }
@@ -289,17 +252,17 @@ impl Sender {
     }
 
     /// The own witness is another now, and has seen none of the actions. `is_nearer` if that was the only reason.
-    pub fn handle_move(&mut self, is_nearer: bool, now: Ms) {
-        // The refusals may have been that one witness's alone.
-        self.rate = (2 * self.rate).min(RATE_MAX);
+    pub fn handle_move(&mut self, is_nearer: bool) {
+        // Without a proof, the refusals were that one witness's alone.
+        self.rate = if self.busy.is_full() { self.rate } else { RATE_MAX };
         self.credit = self.credit.max(self.rate).max(COPY);
         self.is_paused = false;
         self.is_wary = (is_nearer || self.ignored_ticks >= IGNORED_AGAIN_TICKS)
             && self.wary_left > 0
-            && !self.busy.is_full(now);
+            && !self.busy.is_full();
         self.wary_left -= i64::from(self.is_wary);
         self.patience.handle_move();
-        self.busy.handle_move(now);
+        self.busy.handle_move();
         self.waiting.iter_mut().for_each(Waiting::take_back);
     }
 
@@ -309,9 +272,6 @@ impl Sender {
         let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
-        if waiting.is_pillion && reason == Reason::Busy {
-            return;
-        }
         waiting.refusals += 1;
         (waiting.fresh_until, waiting.is_delayed) = (now, true);
         waiting.is_redirected |= reason == Reason::JoinElsewhere;
@@ -327,10 +287,7 @@ impl Sender {
                 self.halved_at = now;
             }
             self.quiet_ticks = 0;
-            if !self.busy.is_recent(now) {
-                self.pillions = self.pillions.max(PILLIONS_FIRST);
-            }
-            self.busy.handle_refusal(waiting.refusals == 1, now);
+            self.busy.handle_refusal(now);
         } else {
             waiting.misses += REFUSAL_MISSES;
             self.patience.handle_miss(waiting.misses);
@@ -351,15 +308,9 @@ impl Sender {
             if !waiting.is_shared && misses == 0 {
                 self.wary_left = WARY_MAX;
             }
-            if self.busy.handle_receipt(waiting.sent_at.unwrap_or(LONG_AGO), now) {
-                // What those doors kept out is old by now, and its last call must not wait for a lull.
-                self.refused_at = LONG_AGO;
-            }
+            self.busy.handle_receipt();
             (self.barren_ticks, self.ignored_ticks) = (0, 0);
             self.credit += REFUND;
-            if waiting.is_pillion {
-                self.pillions = (self.pillions + PILLIONS_EARNED).min(PILLIONS_MAX);
-            }
         }
     }
 
@@ -400,9 +351,7 @@ impl Sender {
                 waiting.dropped_at = waiting.dropped_at.min(now);
             }
         }
-        if has_missed && !self.has_receipt() {
-            self.busy.handle_miss(now);
-        }
+        has_missed &= !self.has_receipt();
         let is_clearing = self.is_clearing(now);
         if now >= self.credited_at + self.tick_ms / 2 {
             self.add_credit(now);
@@ -411,11 +360,8 @@ impl Sender {
             self.ignored_ticks = if is_ignored { self.ignored_ticks + 1 } else { 0 };
         }
 
-        let alive = || self.waiting.iter().filter(|it| now < it.give_up_at);
-        let may_deliver = alive().any(|it| it.sent_at.is_some());
-        let refusals = Vec::from_iter(alive().map(|it| it.refusals).filter(|&count| count > 0));
-        let is_picky = matches!(refusals[..], [count] if count >= PICKY_REFUSALS);
-        let for_refusals = self.busy.handle_tick(may_deliver, is_picky, is_clearing, now);
+        let for_refusals =
+            self.busy.handle_tick(has_missed, is_clearing, now).then_some(Blame::Blocking);
         let for_misses =
             counts.then(|| self.judge_misses(since_last_ms < self.tick_ms / 2, now)).flatten();
         for_refusals.max(for_misses)
@@ -434,7 +380,8 @@ impl Sender {
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
             // Whether a door that says `busy` is shut is for [`Busy`] to judge.
-            _ if self.busy.is_recent(now) || self.busy.is_full(now) => Some(Blame::Slow),
+            _ if self.busy.is_full() => None,
+            _ if self.busy.is_recent(now) => Some(Blame::Slow),
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),

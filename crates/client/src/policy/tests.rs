@@ -34,25 +34,24 @@ fn a_full_door_halves_the_rate_once_however_many_it_refuses() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));
     (0..10).for_each(|action| sender.handle_refusal(action, Reason::Busy, 0));
+    sender.busy.handle_proof(1);
     assert!((10..14).all(|action| !act(&mut sender, action, TICK_MS - 100)));
     tick(&mut sender, 1);
     assert_eq!(sender.release(1, TICK_MS), [10, 11]);
 }
 
 #[test]
-fn a_refused_action_is_sent_behind_a_newer_one_only_once_ticks_show_room() {
-    for (refusing_ticks, resent_in) in [(0, Some(2)), (20, None)] {
+fn a_refused_action_is_sent_again_at_once_unless_the_world_is_proved_full() {
+    for (proved, resent_in) in [(None, Some(1)), (Some(1), Some(11)), (Some(15), None)] {
         let mut sender = Sender::new(TICK_MS);
         act(&mut sender, 0, 0);
         sender.handle_refusal(0, Reason::Busy, 0);
         let first = (1..20).find(|&number| {
-            let (now, newer) = (number * TICK_MS, 2 * number as u64);
-            act(&mut sender, newer, now - 500);
-            act(&mut sender, newer + 1, now - 400);
-            if number <= refusing_ticks && (number < 3 || number % 3 == 0) {
-                sender.handle_refusal(newer + 1, Reason::Busy, now - 300);
-            }
-            sender.settle(newer, false, now);
+            let now = number * TICK_MS;
+            act(&mut sender, number as u64, now - 500);
+            sender.settle(number as u64, false, now);
+            proved.into_iter().for_each(|last| sender.busy.handle_proof(number.min(last)));
+            sender.busy.handle_news(number);
             tick(&mut sender, number);
             sender.release(number, now).contains(&0)
         });

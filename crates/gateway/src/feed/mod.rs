@@ -7,7 +7,7 @@ mod state;
 
 pub use state::{StateFeed, news_of};
 
-use crate::{Delivered, LaneLoad, Sender};
+use crate::{Delivered, LaneLoad, NewestFullness, Sender};
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_protocol::{
@@ -43,6 +43,8 @@ pub trait Feed: Send + Sync {
     }
 
     fn lane_load(&self) -> LaneLoad;
+
+    fn fullness(&self) -> NewestFullness;
 
     /// Called as soon as a tick's round has ended.
     fn delivered(&self, delivered: Delivered);

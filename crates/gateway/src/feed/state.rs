@@ -1,7 +1,7 @@
 //! The feed of a node that has the whole state.
 
 use super::{Changes, Feed, Proofs, Ticks, View};
-use crate::{Delivered, LaneLoad, Recent, SavedTick, Sender, Source, Upcoming};
+use crate::{Delivered, LaneLoad, NewestFullness, Recent, SavedTick, Sender, Source, Upcoming};
 use bytes::Bytes;
 use futures::{
     StreamExt,
@@ -59,6 +59,10 @@ impl Feed for StateFeed {
 
     fn lane_load(&self) -> LaneLoad {
         self.source.lane_load()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.source.fullness()
     }
 
     fn delivered(&self, delivered: Delivered) {

@@ -55,7 +55,9 @@ pub(super) fn request_bytes_max(topic: &str) -> Result<usize, Problem> {
     match topic {
         "actions" => Ok(FORWARDED_ACTIONS_MAX * 2 * Action::VERB_BYTES_MAX),
         "snapshot" => Ok(snapshot::REQUEST_BYTES_MAX),
-        "history" | "inputs" | "certificate" | "hops" | "lease" | "handovers" => Ok(256),
+        "history" | "inputs" | "certificate" | "hops" | "lease" | "handovers" | "fullness" => {
+            Ok(256)
+        }
         // The program adds these to a witness's port.
         "holding" | "retired" | "turnout" => Ok(256),
         _ => Err(no_such_topic()),
@@ -84,6 +86,7 @@ pub(super) async fn answer(
             return Ok(answer.into_response());
         }
         "lease" => return Ok(gateway.source().answer(Topic::Lease, request).await.into_response()),
+        "fullness" => return Ok(encode(&gateway.source().fullness().ask()).into_response()),
         "handovers" => {
             let after = decode(&request).map_err(|_| Reason::Malformed)?;
             let committees = &gateway.founding().committees;

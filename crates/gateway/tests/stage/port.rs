@@ -5,8 +5,8 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_client::Socket;
 use hollowmere_gateway::{
-    Config, Delivered, Gateway, LaneLoad, Limits, NextSeal, Recent, Serving, Source, Status,
-    TickReceipts, Upcoming,
+    Config, Delivered, Gateway, LaneLoad, Limits, NewestFullness, NextSeal, Recent, Serving,
+    Source, Status, TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
@@ -47,6 +47,7 @@ pub struct Backstage {
     /// Each admitted action's sequence number, and when that was.
     pub admissions: Mutex<Vec<(u64, SystemTime)>>,
     pub rounds: Mutex<Vec<Delivered>>,
+    pub fullness: NewestFullness,
 }
 
 impl Backstage {
@@ -73,6 +74,7 @@ impl Backstage {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
             has_lease: true.into(),
+            fullness: NewestFullness::default(),
             is_halting: false.into(),
             round_gate: Arc::default(),
             rounds_wanted: Mutex::default(),
@@ -150,6 +152,10 @@ impl Source for Backstage {
 
     fn lane_load(&self) -> LaneLoad {
         LaneLoad::default()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.fullness.clone()
     }
 
     fn room(&self) -> usize {

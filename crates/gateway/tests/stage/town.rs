@@ -12,7 +12,7 @@ use hollowmere_gateway::{
     Door, Limits, Next, OwnPast, Question, Recent, Search, Session, standing,
 };
 use hollowmere_protocol::{
-    Action, ActionId, Tick,
+    Action, ActionId, Fullness, Tick,
     api::{HEARTBEAT_MS, Reason, Refusal, Reply, Request, Update, Wait},
     decode, encode,
 };
@@ -70,7 +70,7 @@ pub enum Mood {
     Starved,
     /// The same, and it spoils those.
     StarvedLiar(fn(&mut Reply)),
-    /// It refuses inquiries and searches, as 0.2.0 does.
+    /// It refuses inquiries, searches and requests for a proof that the world is full, as 0.2.0 does.
     Old,
     /// As [`Self::Old`], with the shortest line.
     FullAndOld,
@@ -122,6 +122,11 @@ pub struct Town {
     pub history_reads: usize,
     pub admitted: usize,
     doors: Vec<Door>,
+    /// The ticks in a row in which the world was full, and the newest proof of that.
+    full_ticks: u64,
+    fullness: Option<Fullness>,
+    /// When a door last refused for lack of [`Self::capacity`].
+    exceeded_at: Millis,
     lanes: Vec<(Millis, Action)>,
     /// When each witness last admitted an action of each citizen.
     served_at: std::collections::BTreeMap<(usize, u32), Millis>,
@@ -160,6 +165,8 @@ struct Wire {
     session: Option<Session>,
     requests: Vec<Vec<u8>>,
     search: Option<Search>,
+    /// The tick after which it wants a proof that the world is full.
+    full_after: Option<Tick>,
     delayed: Vec<(Millis, Reply)>,
     opened_at: Millis,
     heartbeat_at: Millis,
@@ -203,6 +210,9 @@ impl Town {
             knocks: 0,
             history_reads: 0,
             admitted: 0,
+            full_ticks: 0,
+            fullness: None,
+            exceeded_at: 0,
             lanes: Vec::new(),
             served_at: Default::default(),
         }
@@ -276,7 +286,22 @@ impl Town {
         if self.now >= closed_at + 400 {
             let inputs = self.lanes.extract_if(.., |(at, _)| *at + 100 <= closed_at);
             self.stage.advance(inputs.map(|(_, action)| action).collect());
+            // Demands show it only in the cut after the first refusals.
+            self.full_ticks = if self.is_full() { self.full_ticks + 1 } else { 0 };
+            if self.full_ticks > 1 {
+                let committee = &self.stage.committee;
+                let signers = committee.founding.committees.founders().faults_max() + 1;
+                self.fullness = Some(committee.prove_full(self.stage.newest(), signers));
+            }
         }
+    }
+
+    /// Doors that let nothing at all through stand for cheats, whose word proves nothing.
+    fn is_full(&self) -> bool {
+        let shares =
+            |it: &&Mood| matches!(it, Mood::Rationing | Mood::Thin(_) | Mood::ThinAndTardy(..));
+        2 * self.moods.iter().filter(shares).count() > self.moods.len()
+            || (self.capacity > 0 && self.exceeded_at + 600 > self.now)
     }
 
     fn recent(&self, mood: Mood) -> Recent {
@@ -345,7 +370,10 @@ impl Town {
                 frame = encode(&Request::Recall { from: through, through });
             }
             if matches!(mood, Mood::Old | Mood::FullAndOld)
-                && matches!(decode(&frame), Ok(Request::Inquire(_) | Request::Search { .. }))
+                && matches!(
+                    decode(&frame),
+                    Ok(Request::Inquire(_) | Request::Search { .. } | Request::Full { .. })
+                )
             {
                 frame = vec![u8::MAX];
             }
@@ -368,7 +396,11 @@ impl Town {
                         .served_at
                         .get(&(wire.witness, action.citizen))
                         .is_some_and(|&at| now < at + ms),
-                    _ => self.unsealed().count() >= self.capacity,
+                    _ if self.unsealed().count() < self.capacity => false,
+                    _ => {
+                        self.exceeded_at = now;
+                        true
+                    }
                 };
                 if is_busy && recent.current {
                     return Err(Reason::Busy);
@@ -395,8 +427,14 @@ impl Town {
                         .push((now + self.answer_ms, standing(recent, newest, citizen).unwrap()));
                 }
                 Some(Question::Search(search)) => wire.search = Some(search),
+                Some(Question::Full(after)) => wire.full_after = Some(after),
                 None => {}
             }
+        }
+        if let Some(proof) = &self.fullness
+            && wire.full_after.take_if(|after| *after < proof.tick).is_some()
+        {
+            replies.push(Reply::Full(proof.clone()));
         }
         if let Some(answer) = self.search(&mut wire.search, mood, recent) {
             wire.delayed.push((now + self.answer_ms, answer));
@@ -429,7 +467,10 @@ impl Town {
         if replies.is_empty() && now >= wire.heartbeat_at && session.follow().is_some() {
             replies.push(session.heartbeat(recent));
         }
-        if replies.iter().any(|reply| !matches!(reply, Reply::Refusal(_) | Reply::Pong(_))) {
+        if replies
+            .iter()
+            .any(|reply| !matches!(reply, Reply::Refusal(_) | Reply::Pong(_) | Reply::Full(_)))
+        {
             wire.heartbeat_at = now + HEARTBEAT_MS;
         }
         replies
@@ -521,6 +562,7 @@ impl Person {
                         session: None,
                         requests,
                         search: None,
+                        full_after: None,
                         delayed: Vec::new(),
                         opened_at: 0,
                         heartbeat_at: 0,

@@ -80,7 +80,6 @@ impl Cheaters {
         network: Network,
         stuffers_citizens: Range<u32>,
         has_successions: bool,
-        shows_upcoming: bool,
     ) -> Arc<dyn Source> {
         self.handle.get_or_init(|| handle.clone());
         let (first, watched) = (self.of(self.founding.committees.founders()), handle.clone());
@@ -115,7 +114,7 @@ impl Cheaters {
                 };
             }
         });
-        Port::start(&context, first, handle, shows_upcoming)
+        Port::start(&context, first, handle)
     }
 
     fn seated_in(&self, epoch: Epoch) -> Option<Arc<Cheater>> {

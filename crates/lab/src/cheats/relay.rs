@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
-    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast, Proofs,
-    Refusals, Sender, Summary, Ticks, Upstream, View,
+    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, NewestFullness,
+    OwnPast, Proofs, Refusals, Sender, Summary, Ticks, Upstream, View,
 };
 use hollowmere_protocol::{
     Action, Area, Certified, CrowdMeter, EntityId, EntityProof, Founding, Hash, Header, Receipt,
@@ -155,6 +155,10 @@ impl Feed for CheatingFeed {
 
     fn lane_load(&self) -> LaneLoad {
         self.0.feed.lane_load()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.0.feed.fullness()
     }
 
     fn delivered(&self, delivered: Delivered) {

@@ -29,9 +29,6 @@ pub struct Rig {
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
     pub may_cheat: bool,
-    /// Whether one that may cheat tells its gateway and relays of a tick before the certificate, as real witnesses do.
-    /// The simulator's do not yet: see `journal/bugs/the-lab-hid-the-upcoming-tick.md`.
-    pub shows_upcoming: bool,
     pub has_successions: bool,
     pub stuffers_citizens: std::ops::Range<u32>,
     pub operator: Operator,
@@ -57,7 +54,6 @@ impl Rig {
             proposals,
             wait,
             may_cheat,
-            shows_upcoming,
             has_successions,
             stuffers_citizens,
             operator,
@@ -87,14 +83,9 @@ impl Rig {
         let watched = handle.clone();
         operating.spawn(move |clock| operator.run(clock, watched, faults, record));
         let source = match cheater.flatten() {
-            Some(cheater) => cheater.start(
-                cheating,
-                handle.clone(),
-                network,
-                stuffers_citizens,
-                has_successions,
-                shows_upcoming,
-            ),
+            Some(cheater) => {
+                cheater.start(cheating, handle.clone(), network, stuffers_citizens, has_successions)
+            }
             None => Arc::new(handle.clone()),
         };
         Ok((handle, source))

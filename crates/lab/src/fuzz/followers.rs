@@ -7,8 +7,8 @@ use super::{
 use bytes::Bytes;
 use futures::future::{BoxFuture, join, ready};
 use hollowmere_gateway::{
-    Config, Delivered, Gateway, LaneLoad, Limits, LinkServer, NextSeal, Origin, Recent, Serving,
-    Source, Status, TickReceipts, Upcoming,
+    Config, Delivered, Gateway, LaneLoad, Limits, LinkServer, NewestFullness, NextSeal, Origin,
+    Recent, Serving, Source, Status, TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::{
@@ -77,6 +77,10 @@ impl Source for Echo {
 
     fn lane_load(&self) -> LaneLoad {
         LaneLoad::default()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        NewestFullness::default()
     }
 
     fn delivered(&self, _: Delivered) {}

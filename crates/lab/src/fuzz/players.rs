@@ -55,7 +55,8 @@ pub fn gateway(mut script: Script) {
             })
         } else if script.byte() < 32 {
             let (from, through) = (Tick(script.number()), Tick(script.number()));
-            match (script.byte() % 4, script.number() as u32) {
+            match (script.byte() % 5, script.number() as u32) {
+                (4, _) => Request::Full { after: from },
                 (0, citizen) => Request::Inquire(citizen),
                 (1, _) => Request::Recall { from, through },
                 (kind, citizen) => {
@@ -93,7 +94,7 @@ pub fn gateway(mut script: Script) {
                     }
                 }
             }
-            None => {}
+            Some(Question::Full(_)) | None => {}
         }
         while let Next::Send(Reply::Update(update)) = session.poll(&recent) {
             let header = update.certificate.header;

@@ -194,7 +194,6 @@ pub fn run(args: Args) -> Result<()> {
             wait: thread::sleep,
             proposals: None,
             may_cheat: cheats::are_in(&workload),
-            shows_upcoming: true,
             has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
             operator: Operator { last_sure_ms, ..Operator::default() },

@@ -209,6 +209,7 @@ impl Subscriber {
         let read = |ids: Ids| ids.read().filter(|ids| ids.len() <= IDS_MAX);
         Some(match decode(request).ok()? {
             Request::Pulse { epoch } => Answer::urgent(&publisher.pulse(epoch), None),
+            Request::Fullness => Answer::urgent(&source.fullness().ask(), None),
             Request::Confirm => {
                 let is_current = source.confirm().await;
                 Answer::urgent(&publisher.recent().current_tick().filter(|_| is_current), None)

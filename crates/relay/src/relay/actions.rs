@@ -4,9 +4,9 @@
 //! off here as it would be there.
 
 use super::Relay;
-use crate::{Topic, Verdicts, work::within};
+use crate::{Topic, Verdicts, wire::Request, work::within};
 use futures::StreamExt;
-use hollowmere_gateway::{Refusals, RelayedAction, Sender, Ticks, flaw};
+use hollowmere_gateway::{NewestFullness, Refusals, RelayedAction, Sender, Ticks, flaw};
 use hollowmere_protocol::{Action, api::Reason, decode, encode};
 use std::time::Duration;
 
@@ -50,6 +50,12 @@ impl Relay {
     pub(super) async fn forward_actions(&self) {
         let batches = self.actions.batches(BATCH_ACTIONS, BATCH_GAP, &*self.clock);
         batches.for_each_concurrent(BATCHES_MAX, |batch| self.forward(batch)).await;
+    }
+
+    /// For the players whose actions the door has refused.
+    pub(super) async fn fetch_fullness(&self) {
+        let ask = |_| async { self.ask(Request::Fullness, NewestFullness::PATIENCE).await? };
+        self.fullness.fetch(&self.founding, ask, |span| self.clock.sleep(span)).await;
     }
 
     async fn forward(&self, batch: Vec<Offer>) {

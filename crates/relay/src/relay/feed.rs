@@ -4,8 +4,8 @@ use super::Relay;
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
-    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast,
-    Refusals, Sender, Summary, Ticks, Upstream, news_of,
+    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, NewestFullness,
+    OwnPast, Refusals, Sender, Summary, Ticks, Upstream, news_of,
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, api::Reason};
 use std::{sync::Arc, time::Duration};
@@ -51,6 +51,10 @@ impl Feed for RelayFeed {
     fn lane_load(&self) -> LaneLoad {
         let load = self.0.standing.borrow().pulse.as_ref().map(|pulse| pulse.lane_load);
         load.map(|(own, median)| LaneLoad { own, median }).unwrap_or_default()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.0.fullness.clone()
     }
 
     /// A slow relay sheds its own load. It does not ask the world for a lower cap, or any crowd could.

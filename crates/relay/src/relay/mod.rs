@@ -35,7 +35,7 @@ use crate::{
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hollowmere_gateway::{Clock, Lookup, LookupAnswer};
+use hollowmere_gateway::{Clock, Lookup, LookupAnswer, NewestFullness};
 use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{Epoch, Founding, Handover, decode, encode};
 use parking_lot::Mutex;
@@ -79,6 +79,7 @@ pub struct Relay {
     actions: Queue<actions::Offer>,
     recalls: recalls::Recalls,
     rooms: rooms::Rooms,
+    fullness: NewestFullness,
     gateways: Mutex<Vec<String>>,
     counters: Mutex<Counters>,
 }
@@ -105,6 +106,7 @@ impl Relay {
             actions: Queue::new(actions::WAITING_MAX),
             recalls: recalls::Recalls::default(),
             rooms: rooms::Rooms::new(),
+            fullness: NewestFullness::default(),
             gateways: Mutex::default(),
             counters: Mutex::default(),
         })
@@ -118,6 +120,7 @@ impl Relay {
             self.serve_confirms(),
             self.serve_fetches(),
             self.forward_actions(),
+            self.fetch_fullness(),
             self.serve_recalls(),
             self.rooms.give_turns(&*self.clock),
             self.learn_gateways(),

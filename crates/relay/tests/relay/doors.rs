@@ -170,3 +170,24 @@ async fn streams_at_one_address_have_a_share_each_of_a_relays_full_queue() {
     }
     assert_eq!(refusals.each_mut().map(|(_, refused)| refused.len()), [32 * (200 - 128); 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proof_that_the_world_is_full_reaches_those_who_ask_a_witness_its_relay_or_a_followers_source()
+ {
+    let mut witness = Witness::start(Limits::default());
+    let relayed = witness.relay().await;
+    witness.advance(&relayed).await;
+    let prove = |tick| witness.backstage.stage.lock().committee.prove_full(Tick(tick), 2);
+    witness.backstage.fullness.post(prove(1));
+    for (serving, tick) in [(&witness.serving, 2), (&relayed.serving, 3)] {
+        let mut stream = Raw::open(serving).await;
+        stream.send(Request::Full { after: Tick(tick - 1) }).await;
+        stream.send(Request::Ping(3)).await;
+        assert_eq!(stream.reply().await, Some(Reply::Pong(3)), "an old proof was sent");
+        witness.backstage.fullness.post(prove(tick));
+        assert_eq!(patiently(stream.reply()).await, Some(Reply::Full(prove(tick))));
+    }
+    let url = format!("http://{}/v1/peer/fullness", witness.serving.address);
+    let answer = http().post(url).header("content-type", "application/octet-stream").send().await;
+    assert_eq!(answer.unwrap().bytes().await.unwrap(), encode(&Some(prove(3))));
+}

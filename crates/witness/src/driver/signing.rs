@@ -239,6 +239,12 @@ impl<E: Runtime> Driver<E> {
                     Ok(Event::Signer(epoch, SignerEvent::Assembled(sum.await?)))
                 });
             }
+            SignerEffect::Add(addition) => {
+                let founding = self.config.founding.clone();
+                let sum = blocking(&self.context, move || addition.run(&founding));
+                self.events
+                    .add(async move { Ok(Event::Signer(epoch, SignerEvent::Added(sum.await?))) });
+            }
         }
     }
 }

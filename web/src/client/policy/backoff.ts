@@ -36,6 +36,10 @@ export class Backoff {
     this.#triedAt = now;
   }
 
+  refund(): void {
+    this.#owedTicks = Math.max(0, this.#owedTicks - this.ticksPerTry);
+  }
+
   handleGoodTick(): void {
     this.#owedTicks = Math.max(0, this.#owedTicks - 1);
   }

@@ -109,6 +109,10 @@ export class Choice {
     this.#restTicks = REST_TICKS << Math.min(this.#departures++, DOUBLINGS_MAX);
   }
 
+  get hasDeparted(): boolean {
+    return this.#departures > 0;
+  }
+
   /** Returns whether the search may go on. */
   handleTimelyTick(): boolean {
     this.#restTicks = Math.max(0, this.#restTicks - 1);

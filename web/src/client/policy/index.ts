@@ -24,8 +24,7 @@ export class Policy {
     if (input.type === "act") {
       const { action, is_urgent, life_ms, first_tick } = input;
       const maySend = links.own !== null && first_tick <= links.newest + 1;
-      if (sender.add(action, is_urgent, life_ms, first_tick, maySend, now))
-        for (const sent of [action, ...sender.takePillions(links.newest, now)]) links.submit(sent);
+      if (sender.add(action, is_urgent, life_ms, first_tick, maySend, now)) links.submit(action);
       return;
     }
     if (input.type === "settled") return sender.settle(input.action, input.is_expired, now);
@@ -35,16 +34,22 @@ export class Policy {
     if (input.type === "unhelpful") links.complain();
     if (isNews) {
       const { hasReceipt } = sender;
+      sender.busy.handleNews(input.tick);
       const sinceLastMs = links.handleNews(input.tick, input.age_ms, input.is_bare, now);
       const blame = sender.handleTick(sinceLastMs, input.age_ms, input.receipts, now);
       if (blame || (hasReceipt && !links.isMoving(now))) links.setBlame(blame);
+      if (hasReceipt) links.handleReceipt();
       if (input.age_ms < TIMELY_MS) links.handleTimely(now);
     }
     if ("link" in input) links.handle(input, isNews, now);
+    if (input.type === "full") sender.busy.handleProof(input.tick);
     links.steer(now);
     const { hasJoined } = links;
     links.hasJoined = false;
-    if (hasJoined) sender.handleMove(links.leftFor === "far", now);
+    if (hasJoined) sender.handleMove(links.leftFor === "far");
+    // Not right after an answer, or a cheat could keep us checking old proofs.
+    const after = isNews || input.type === "refused" ? sender.busy.wantedAfter(now) : null;
+    if (after !== null) links.askFull(after);
     if ((hasJoined || isNews) && links.own && !links.isMoving(now))
       for (const action of sender.release(links.newest, now)) links.submit(action);
   }
@@ -82,7 +87,7 @@ export class Policy {
     return this.#links.stalled;
   }
 
-  /** Takes the seat that a gateway names. That changes only what is said of a halt, and no output. */
+  /** Takes the seat that a gateway names. Gateways of one seat are one opinion on whether the world is late. */
   handleSeat(gateway: number, seat: number | null): void {
     this.#links.seats.set(gateway, seat);
   }

@@ -32,6 +32,10 @@ const CROWDED_TRIES = 3;
 /** The budget's free tries for a witness that is late, slow or crowded, as an honest one is in an overload. */
 const DOUBTS_FREE = 3;
 const SILENCES_FREE = 1;
+/** The budget's free tries for a search after a departure. Departures come in herds. */
+const SEARCH_FREE = 1;
+/** The pace's free tries for a tick that is overdue at a witness that talks. That is most often so everywhere. */
+const OVERDUE_FREE = 1;
 /** If we fall this much further behind we ask another witness, however long we were to rest. */
 const SLIDE_MS = 5_400;
 /** The same if ticks have been timely since we last asked. With a quorum, none takes longer. */
@@ -69,6 +73,8 @@ class Link {
   hasOwnKeptUp = false;
   /** Whether it gets a copy of each action, since the own link is silent or far behind. */
   isCarrying = false;
+  /** Whether it has been asked for a proof that the world is full, and has sent none since. */
+  owesProof = false;
 
   constructor(
     readonly id: number,
@@ -125,10 +131,10 @@ export class Links {
 
   /** For every connection that is opened while the own witness talks. */
   readonly #budget: Backoff;
-  /** For a connection after a lost one, and for a silence. Neither waits for the budget. */
-  readonly #redials: Backoff;
+  /** For every link that asks for ticks, be it paid from the budget or not. */
+  readonly #pace: Backoff;
+  /** A silence does not wait for the budget. */
   readonly #silences: Backoff;
-  #hasLostOne = false;
   /** The links that were opened in turn for the same trouble, with no tick and no verdict between them. */
   #tries = 0;
   /** No tick is overdue before this. */
@@ -142,6 +148,8 @@ export class Links {
   #scoutsDue = 0;
   #scoutAt = NEVER;
   #couriersDue = 0;
+  /** Whether one has gone since the last receipt. */
+  #hasSentCourier = false;
   /** The first gateway, until a courier has taken a join there. */
   #firstDoor: number | undefined;
 
@@ -156,7 +164,7 @@ export class Links {
     this.newest = settings.after;
     this.#dueAt = this.#graceUntil = now;
     this.#budget = new Backoff(24_000 + 24 * settings.luck, 1, 10);
-    this.#redials = new Backoff(share(2_200), 0, 3);
+    this.#pace = new Backoff(share(1_100), 1, 3);
     this.#silences = new Backoff(share(6_500), 3, 30);
   }
 
@@ -209,6 +217,12 @@ export class Links {
     if (this.#second?.isCarrying) this.outputs.push({ type: "submit", link: this.#second.id, action });
   }
 
+  askFull(after: number): void {
+    if (!this.own || this.own.owesProof) return;
+    this.own.owesProof = true;
+    this.outputs.push({ type: "ask_full", link: this.own.id, after });
+  }
+
   /** An overload delays recalls at every witness, and each move would begin the search anew. */
   complain(): void {
     this.setBlame(this.#blame ?? "slow");
@@ -224,6 +238,10 @@ export class Links {
     if (input.type === "opened") return this.#handleOpened(link, now);
     if (input.type === "lost") return this.#handleLost(link, input.has_lied, now);
     if (input.type === "not_ready") {
+      // Unlike a dead gateway, this one has paid for a handshake, and may be behind because of all who try it.
+      // A login that waits says that the world has halted, so it keeps its tries.
+      if (this.#newestAt !== null) this.#pace.spend(this.#paceFree, now);
+      this.#handleBusy(now);
       this.line.handleNotReady(link.gateway, now);
       this.choice.handleNotReady(link.gateway);
       this.stalled.add(link.gateway);
@@ -241,20 +259,25 @@ export class Links {
     }
     this.#handleHeard(link, now);
     if (input.type === "status") this.#handleStatus(link, input.newest, now);
+    else if (input.type === "full") link.owesProof = false;
     else if (input.type === "pong") this.#handlePong(link, now);
     else if (input.type === "tick") this.#handleTick(link, input.tick, isNews, input.is_bare, now);
     else if (input.type === "refused" && link === this.own) {
       this.sender.handleRefusal(input.action, input.reason, now);
       if (input.reason === "join_elsewhere" || (input.reason === "busy" && this.sender.isWary))
         return this.setBlame("blocking");
-      // In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do that for ever.
-      if (input.reason === "busy" && this.#budget.level(DOUBTS_FREE) < 0) this.#budget.rest(DOUBTS_FREE, now);
+      if (input.reason === "busy") this.#handleBusy(now);
     } else if (input.type === "crowded") {
       if (link !== this.#own && link.role !== "rival") return this.#closeSecond();
       link.crowdedTries = CROWDED_TRIES;
       // In a full world every gateway says so at a hello, and each move would pay for the next.
       if (link.greetingMs !== null) link.passes ??= CROWDED_TRIES;
     }
+  }
+
+  /** In an overload every witness is late and slow. A pause that runs is not put off, or a cheat could do that for ever. */
+  #handleBusy(now: number): void {
+    if (this.#budget.level(DOUBTS_FREE) < 0) this.#budget.rest(DOUBTS_FREE, now);
   }
 
   /** If more have stalled than can well be bad, the world has halted, and no gateway could replay that to all at once. */
@@ -345,9 +368,15 @@ export class Links {
     this.#dueAt = Math.min(this.#dueAt, now - ageMs + this.settings.tick_ms);
   }
 
+  /** A courier that has got through costs no try, or each censor in a run would use up two. */
+  handleReceipt(): void {
+    if (this.#hasSentCourier) this.#budget.refund();
+    this.#hasSentCourier = false;
+  }
+
   handleTimely(now: number): void {
     this.#timelyTicks++;
-    this.#redials.handleGoodTick();
+    this.#pace.handleGoodTick();
     this.#silences.handleGoodTick();
     if (this.sender.isContent(now) && (this.own?.crowdedTries ?? 0) <= 0) this.#budget.handleGoodTick();
     const isAffordable = this.#budget.level(this.#freeFor("swallowing") - MOVES_KEPT) < 0;
@@ -387,7 +416,6 @@ export class Links {
   }
 
   #handleLost(link: Link, hasLied: boolean, now: number): void {
-    this.#hasLostOne ||= link.hasStream;
     this.choice.roundTripsMs.set(link.gateway, NEVER);
     if (hasLied) this.choice.liars.add(link.gateway);
     if (link === this.#own) this.#leave("lost", now);
@@ -472,6 +500,7 @@ export class Links {
     if (isScout) [this.#scoutsDue, this.#scoutAt] = [this.#scoutsDue - 1, now + TRIAL_MS_MAX];
     else if (this.#couriersDue > 0 && this.#hasRoom && now >= this.#budget.readyAt(this.#couriersFree)) {
       this.#couriersDue--;
+      this.#hasSentCourier = true;
       this.#budget.spend(this.#couriersFree, now);
       // A join for one door's own slot has put that door first.
       if (this.#firstDoor !== undefined && this.sender.hasRedirected) {
@@ -494,7 +523,7 @@ export class Links {
   }
 
   /** Leavers' addresses stay among those to try, so each newcomer brings one more free try. */
-  get #redialsFree(): number {
+  get #paceFree(): number {
     return clamp(this.choice.count, 4, FREE_TRIES_MAX);
   }
 
@@ -518,17 +547,19 @@ export class Links {
     const [{ dueAt }, unansweredAt] = [this.line, this.#own ? this.#own.heardAt + SILENCE_MS : LONG_AGO];
     if (dueAt !== null) return Math.min(Math.max(dueAt, heldUntil, unansweredAt), this.line.urgentAt);
     const wantedAt = this.own ? Math.min(this.#doubtAt(this.own), this.#blameAt()) : unansweredAt;
-    return Math.max(wantedAt, heldUntil, this.#isRedial ? this.#redials.readyAt(this.#redialsFree) : LONG_AGO);
+    const patientUntil = this.#hasAskedAnother ? Math.min(this.#pace.readyAt(OVERDUE_FREE), unansweredAt) : LONG_AGO;
+    return Math.max(wantedAt, heldUntil, this.#pace.readyAt(this.#paceFree), patientUntil);
   }
 
-  /** A connection that goes unanswered counts as lost, though it is kept: it may lie in a busy gateway's queue. */
-  get #isRedial(): boolean {
-    return this.#hasLostOne || (this.#own !== null && !this.own);
+  /** Whether a rival has already been tried for the tick that is overdue. */
+  get #hasAskedAnother(): boolean {
+    return this.own !== null && this.#tries > 0 && !this.#blame;
   }
 
   #doubtAt(own: Link): number {
-    // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
-    const spreadMs = this.settings.luck >> Math.min(this.#lateTicks >> 1, 10);
+    // One late tick must not bring every player at once, and the less late, the more common it is.
+    // But no witness may keep all ticks just short of that.
+    const spreadMs = Math.floor(Math.sqrt(900 * this.settings.luck)) >> Math.min(this.#lateTicks >> 1, 10);
     const overdueAt = Math.max(this.#dueAt + TIMELY_MS + spreadMs, this.#graceUntil);
     const slideMs = this.#timelyTicks >= MEMORY_TICKS ? FIRST_SLIDE_MS + spreadMs : this.#lateMsLeast + SLIDE_MS;
     const slidAt = this.#dueAt + slideMs;
@@ -547,7 +578,9 @@ export class Links {
   /** A witness that does not even answer is soon replaced, unless the own link has fallen silent too. */
   #heldUntil(rival: Link): number {
     const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
-    const doublings = clamp(this.#tries + Math.max(this.#budget.level(DOUBTS_FREE), 0) - (this.own ? 3 : 1), 0, 4);
+    // One that answers is kept longer once three witnesses agree that the world is late.
+    const quickTries = !this.own ? 1 : rival.greetingMs !== null && this.opinionsAmong(this.stalled) > 2 ? 0 : 3;
+    const doublings = clamp(this.#tries + Math.max(this.#budget.level(DOUBTS_FREE), 0) - quickTries, 0, 4);
     return Math.max(
       rival.verdictAt,
       rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX),
@@ -570,8 +603,7 @@ export class Links {
       // A blamed witness loses to any rival, so that rival tells nothing about how late the world is.
       if (!this.#blame) [this.#lateMsLeast, this.#timelyTicks] = [now - this.#dueAt, 0];
     }
-    if (this.#isRedial) this.#redials.spend(this.#redialsFree, now);
-    this.#hasLostOne = false;
+    this.#pace.spend(this.#hasAskedAnother && !this.isSilent(now) ? OVERDUE_FREE : this.#paceFree, now);
     if (this.#tries === 0 || this.#rival) this.#tries++;
     // An overdue tick can open the rival just before the silence would.
     const followsSilence = isFirstRival && this.isSilent(now + SILENCE_MS / 2);
@@ -610,11 +642,13 @@ export class Links {
       this.choice.roundTripsMs.set(gateway, NEVER);
       return this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
     }
-    if (!seeksNear || this.#budget.level(DOUBTS_FREE) >= 0) return;
+    const isRepeat = this.choice.hasDeparted;
+    if (!seeksNear || this.#budget.level(isRepeat ? SEARCH_FREE : DOUBTS_FREE) >= 0) return;
     const gateway = this.choice.worthProbing(own.gateway, own.roundTripMs);
     if (gateway === undefined) return;
     this.outputs.push(own.ping(now));
     if (!this.#hasRoom || own.pings <= PINGS_MIN) return;
+    if (isRepeat) this.#budget.spend(SEARCH_FREE, now);
     this.choice.handleProbe(gateway);
     this.#dial(gateway, "probe", TRIAL_MS_MAX, now);
   }

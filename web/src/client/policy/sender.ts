@@ -17,8 +17,6 @@ const OVERDRAFT = 4 * COPY;
 const [LATE_MS, STALL_MS] = [2_000, 1_600];
 /** For a last call, so many ticks show that a door has stopped refusing, or stopped delivering. */
 const LULL_TICKS = 3;
-/** A door that refuses one action so often, and no other, has singled it out. */
-const PICKY_REFUSALS = 3;
 /** After so many ticks with a miss, and with neither a receipt nor a refusal, actions count as ignored. */
 const IGNORED_TICKS = 5;
 /** The same while we are wary. */
@@ -27,17 +25,12 @@ const IGNORED_AGAIN_TICKS = 2;
 const WARY_MAX = 2;
 /** What a refusal other than `busy` adds to an action's misses. */
 const REFUSAL_MISSES = 2;
-/** A pillion is an old action that rides behind a new one. So many begin a spell, are earned by one's receipt, are saved. */
-const [PILLIONS_FIRST, PILLIONS_EARNED, PILLIONS_MAX] = [8, 3, 16];
-const PILLIONS_AT_ONCE = 2;
 /** For so long after it has admitted an action, a door turns copies away. */
 const DUPLICATE_MS = 1_000;
 
 class Waiting {
   /** Null while it is held back. */
   sentAt: number | null = null;
-  /** Whether the last copy rode behind a new action, and so was expected to be refused. */
-  isPillion = false;
   /** At the own witness. */
   misses = 0;
   /** Whether it has missed a tick, at whichever witness. */
@@ -82,7 +75,6 @@ export class Sender {
   #rate = RATE_MAX;
   #quietTicks = 0;
   #credit = 3 * RATE_MAX;
-  #pillions = 0;
   #creditedAt = LONG_AGO;
   /** One full door refuses many actions, and only those sent after this halve the rate again. */
   #halvedAt = LONG_AGO;
@@ -124,7 +116,7 @@ export class Sender {
   }
 
   get isWary(): boolean {
-    return this.#isWary;
+    return this.#isWary && !this.busy.isFull;
   }
 
   get isIgnoredAgain(): boolean {
@@ -145,18 +137,6 @@ export class Sender {
     return true;
   }
 
-  /** The held actions that follow one which was just added and sent. */
-  takePillions(newest: number, now: number): number[] {
-    if (!this.busy.isDoubtful(now) || this.#waiting.some((it) => it.isUrgent)) return [];
-    const held = this.#waiting.filter((it) => it.isHeld(now));
-    // If most were held for want of credit, the player asks too much, and pillions would undo that brake.
-    if (2 * held.filter((it) => it.refusals === 0).length > held.length) return [];
-    const riding = held.filter((it) => it.firstTick <= newest + 1).slice(0, Math.min(this.#pillions, PILLIONS_AT_ONCE));
-    for (const it of riding) [it.sentAt, it.droppedAt, it.isPillion] = [now, NEVER, true];
-    this.#pillions -= riding.length;
-    return riding.map((it) => it.action);
-  }
-
   /** The held actions that the credit allows, and that a door which holds the tick `newest` would take. */
   release(newest: number, now: number): number[] {
     this.#isShedding &&= this.#waiting.some((it) => it.isHeld(now));
@@ -167,18 +147,17 @@ export class Sender {
     const released = [];
     for (const it of held.filter(({ firstTick }) => firstTick <= newest + 1)) {
       if (this.#isPaused || this.#credit < COPY - (it.isUrgent ? OVERDRAFT : 0)) break;
-      [this.#credit, it.sentAt, it.droppedAt, it.isPillion] = [this.#credit - COPY, now, NEVER, false];
+      [this.#credit, it.sentAt, it.droppedAt] = [this.#credit - COPY, now, NEVER];
       released.push(it.action);
     }
     return released;
   }
 
-  /** The held actions that need not wait for room. While the door says `busy`, those are the fresh ones. */
+  /** The held actions that need not wait for room. While the world is proved full, those are the fresh ones. */
   #mayGo(now: number): Waiting[] {
     const held = this.#waiting.filter((it) => it.isHeld(now));
-    // The backlog of a stall is no overload: it is gone once it has been sent.
-    if ((this.#isClearing(now) && !this.busy.isFull(now)) || this.busy.hasRoom(now)) return held;
-    const isTried = (it: Waiting) => it.action === this.#newest && (!this.busy.isRationed(now) || now >= it.lastCallAt);
+    if (!this.busy.isFull) return held;
+    const isTried = (it: Waiting) => it.action === this.#newest && now >= it.lastCallAt;
     return held.filter((it) => it.isUrgent || isTried(it) || now < it.freshUntil);
   }
 
@@ -198,15 +177,15 @@ export class Sender {
     return this.#waiting.some((it) => it.isRedirected);
   }
 
-  /** The new witness has seen none of the actions, and the refusals may have been the last one's alone. */
-  handleMove(isNearer: boolean, now: number): void {
-    this.#rate = Math.min(2 * this.#rate, RATE_MAX);
+  /** The new witness has seen none of the actions, and without a proof the refusals were the last one's alone. */
+  handleMove(isNearer: boolean): void {
+    if (!this.busy.isFull) this.#rate = RATE_MAX;
     [this.#credit, this.#isPaused] = [Math.max(this.#credit, this.#rate, COPY), false];
     this.#isWary = (isNearer || this.#ignoredTicks >= IGNORED_AGAIN_TICKS) && this.#waryLeft > 0;
-    this.#isWary &&= !this.busy.isFull(now);
+    this.#isWary &&= !this.busy.isFull;
     this.#waryLeft -= Number(this.#isWary);
     this.patience.handleMove();
-    this.busy.handleMove(now);
+    this.busy.handleMove();
     for (const it of this.#waiting) it.takeBack();
   }
 
@@ -216,7 +195,6 @@ export class Sender {
     if (!it || it.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     const { sentAt } = it;
     it.sentAt = null;
-    if (it.isPillion && reason === "busy") return;
     [it.refusals, it.freshUntil, it.isDelayed] = [it.refusals + 1, now, true];
     it.isRedirected ||= reason === "join_elsewhere";
     this.#refusedAt = now;
@@ -226,8 +204,7 @@ export class Sender {
     if (reason !== "busy") return this.patience.handleMiss((it.misses += REFUSAL_MISSES));
     if (sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(this.#rate >> 1, RATE_MIN), now];
     this.#quietTicks = 0;
-    if (!this.busy.isRecent(now)) this.#pillions = Math.max(this.#pillions, PILLIONS_FIRST);
-    this.busy.handleRefusal(it.refusals === 1, now);
+    this.busy.handleRefusal(now);
   }
 
   settle(action: number, isExpired: boolean, now: number): void {
@@ -241,11 +218,9 @@ export class Sender {
     this.patience.handleReceipt(it.isShared ? -1 : misses);
     this.#isWary &&= it.isShared;
     if (!it.isShared && misses === 0) this.#waryLeft = WARY_MAX;
-    // What a run of shut doors kept out is old by now, and its last call must not wait for a lull.
-    if (this.busy.handleReceipt(it.sentAt ?? LONG_AGO, now)) this.#refusedAt = LONG_AGO;
+    this.busy.handleReceipt();
     this.#barrenTicks = this.#ignoredTicks = 0;
     this.#credit += REFUND;
-    if (it.isPillion) this.#pillions = Math.min(this.#pillions + PILLIONS_EARNED, PILLIONS_MAX);
   }
 
   /** Adds credit, and judges the own witness. `receipts` counts the citizen's in this tick. */
@@ -274,7 +249,7 @@ export class Sender {
       }
       if (this.#spent === ALLOWANCE_BURST) it.droppedAt = Math.min(it.droppedAt, now);
     }
-    if (hasMissed && !this.hasReceipt) this.busy.handleMiss(now);
+    hasMissed &&= !this.hasReceipt;
     const isClearing = this.#isClearing(now);
     if (now >= this.#creditedAt + (tickMs >> 1)) {
       this.#addCredit(now);
@@ -282,10 +257,7 @@ export class Sender {
       this.#ignoredTicks = isIgnored ? this.#ignoredTicks + 1 : 0;
     }
 
-    const mayDeliver = alive.some((it) => it.sentAt !== null);
-    const refused = alive.filter((it) => it.refusals > 0);
-    const isPicky = refused.length === 1 && refused[0]!.refusals >= PICKY_REFUSALS;
-    const forRefusals = this.busy.handleTick(mayDeliver, isPicky, isClearing, now);
+    const forRefusals = this.busy.handleTick(hasMissed, isClearing, now) ? "blocking" : null;
     const forMisses = counts ? this.#judgeMisses(sinceLastMs < tickMs >> 1, now) : null;
     return forMisses === null || forMisses === "slow" ? (forRefusals ?? forMisses) : forMisses;
   }
@@ -299,7 +271,8 @@ export class Sender {
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
     // Whether a door that says `busy` is shut is for `Busy` to judge.
-    if (this.busy.isRecent(now) || this.busy.isFull(now)) return "slow";
+    if (this.busy.isFull) return null;
+    if (this.busy.isRecent(now)) return "slow";
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
     return this.#barrenTicks < LULL_TICKS ? "slow" : "blocking";
   }

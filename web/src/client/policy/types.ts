@@ -29,6 +29,7 @@ export type Input =
   | { type: "status"; link: number; newest: number }
   | { type: "tick"; link: number; tick: number; age_ms: number; is_bare: boolean; receipts: number }
   | { type: "refused"; link: number; action: number; reason: Reason }
+  | { type: "full"; link: number; tick: number }
   | { type: "wait"; link: number; ahead: number; return_ms: number }
   | { type: "lost"; link: number; has_lied: boolean }
   | { type: "act"; action: number; is_urgent: boolean; life_ms: number; first_tick: number }
@@ -42,5 +43,6 @@ export type Output =
   | { type: "hello"; link: number; spare_ticks: number }
   | { type: "ping" | "close"; link: number }
   | { type: "submit"; link: number; action: number }
+  | { type: "ask_full"; link: number; after: number }
   | { type: "joined"; gateway: number }
   | { type: "left"; gateway: number; why: Why };

@@ -12,6 +12,7 @@ import {
   type SeatChange,
   type SizeChange,
   type Card,
+  type Fullness,
   Handover,
   type Header,
 } from "./layouts.ts";
@@ -208,8 +209,26 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     return { tick, stateHash: stateHash(header), signers, boundaryMs: this.boundaryMs(tick), certificate };
   }
 
-  #signersOf(certificate: Certificate, { cards }: Committee): number[] {
-    const [bitmap, count] = [fromHex(certificate.signers), cards.length];
+  /** Whether more witnesses than can be cheats have signed that the proof's tick was full. */
+  provesFull(proof: Fullness): boolean {
+    const committee = this.committeeAt(proof.tick);
+    const message = concatBytes(toUtf8("hollowmere/fullness"), fromHex(this.id), encode(u64, proof.tick));
+    try {
+      const signers = this.#signersOf(proof, committee);
+      if (signers.length <= committee.cards.length - quorumOf(committee.cards)) return false;
+      return signs(this.#keyOf(signers, committee), proof.signature, message, SIGNATURE_TAG);
+    } catch (error) {
+      if (error instanceof Lie) return false;
+      throw error;
+    }
+  }
+
+  #keyOf(signers: number[], { epoch }: Committee): PublicKey {
+    return signers.map((id) => this.#keys[epoch]![id]!).reduce((sum, next) => sum.add(next));
+  }
+
+  #signersOf(signed: { signers: Hex }, { cards }: Committee): number[] {
+    const [bitmap, count] = [fromHex(signed.signers), cards.length];
     check(bitmap.length === Math.ceil(count / 8), "the list of signers has the wrong length");
     const signers = [...Array(8 * bitmap.length).keys()].filter((id) => (bitmap[id >> 3]! >> (id & 7)) & 1);
     check(
@@ -225,7 +244,7 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     if (this.#remembered.has(bytes)) return signers;
     check(certificate.header.world === this.id, "the certificate is another world's");
     check(signers.length >= quorumOf(committee.cards), "the certificate has too few signers");
-    const key = signers.map((id) => this.#keys[committee.epoch]![id]!).reduce((sum, next) => sum.add(next));
+    const key = this.#keyOf(signers, committee);
     check(
       signs(key, certificate.signature, attestation(certificate.header), SIGNATURE_TAG),
       "the certificate is forged",

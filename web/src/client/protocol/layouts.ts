@@ -151,6 +151,7 @@ export const Request = b.union({
   filler: {},
   inquire: { citizen: b.u32 },
   search: { citizen: b.u32, from: b.u64, through: b.u64, every_tick: b.bool },
+  full: { after: b.u64 },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -221,8 +222,10 @@ export const Reply = b.union({
   filler: {},
   standing: { certificate: Certificate, record: EntityProof },
   found: { ticks: b.list(b.struct({ certificate: Certificate, receipts: ReceiptsProof })) },
+  full: { tick: b.u64, signers: b.mapped(b.bytes, b.toHex, b.fromHex), signature: b.hex(48) },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
+export type Fullness = Extract<Reply, { type: "full" }>;
 export type Named = Extract<Reply, { type: "named" }>;
 export type Recalled = Extract<Reply, { type: "found" }>["ticks"][number];

@@ -3,6 +3,9 @@
 //! While the own witness talks, all reasons share one budget: a few free tries, and then a pause of 24 to 48 s, which
 //! doubles once. The less a trouble looks like an overload, the more tries are free for it. So an overload brings few
 //! connections, and cannot use up those that a run of censors needs.
+//!
+//! Whatever the reason, no link that asks for ticks is opened faster than the *pace*: a few at once, the next after 1.1 s,
+//! and then one in 2.2 s. How a try failed does not matter, so no answer of a gateway can hasten the next.
 
 use super::*;
 
@@ -15,6 +18,10 @@ const HOLD_MS_MAX: Ms = 12_000;
 /// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
 const PINGS_MIN: i64 = 2;
 const MOVES_KEPT: i64 = 3;
+/// The pace's free tries for a tick that is overdue at a witness that talks. That is most often so everywhere.
+const OVERDUE_FREE: i64 = 1;
+/// The budget's free tries for a search after a departure. Departures come in herds.
+const SEARCH_FREE: i64 = 1;
 
 impl Links {
     /// Does all that is due.
@@ -30,7 +37,7 @@ impl Links {
             && self.has_room()
             && now >= self.budget.ready_at(self.couriers_free())
         {
-            self.couriers_due -= 1;
+            (self.couriers_due, self.has_sent_courier) = (self.couriers_due - 1, true);
             self.budget.spend(self.couriers_free(), now);
             // A join for one door's own slot has put that door first.
             if let Some(first) = self.first_door.take_if(|_| sender.has_redirected()) {
@@ -61,7 +68,7 @@ impl Links {
     }
 
     /// Leavers' addresses stay among those to try, so each newcomer brings one more free try.
-    fn redials_free(&self) -> i64 {
+    pub(super) fn pace_free(&self) -> i64 {
         self.choice.count().clamp(4, FREE_TRIES_MAX)
     }
 
@@ -90,14 +97,18 @@ impl Links {
             (None, _) => self.unanswered_at(),
             (Some(own), _) => self.doubt_at(own).min(self.blame_at()),
         };
-        let redial_at =
-            if self.is_redial() { self.redials.ready_at(self.redials_free()) } else { LONG_AGO };
-        wanted_at.max(held_until).max(redial_at)
+        let paced_at = self.pace.ready_at(self.pace_free()).max(self.patient_until());
+        wanted_at.max(held_until).max(paced_at)
     }
 
-    /// A connection that goes unanswered counts as lost, though it is kept: it may lie in a busy gateway's queue.
-    fn is_redial(&self) -> bool {
-        self.has_lost_one || (self.own.is_some() && self.own().is_none())
+    /// Whether a rival has already been tried for the tick that is overdue.
+    fn has_asked_another(&self) -> bool {
+        self.own().is_some() && self.tries > 0 && self.blame.is_none()
+    }
+
+    fn patient_until(&self) -> Ms {
+        let ready_at = self.pace.ready_at(OVERDUE_FREE).min(self.unanswered_at());
+        if self.has_asked_another() { ready_at } else { LONG_AGO }
     }
 
     fn unanswered_at(&self) -> Ms {
@@ -111,8 +122,9 @@ impl Links {
     }
 
     fn doubt_at(&self, own: &Link) -> Ms {
-        // One late tick must not bring every player at once. But no witness may keep all ticks just short of that.
-        let spread_ms = self.luck >> (self.late_ticks / 2).min(10);
+        // One late tick must not bring every player at once, and the less late, the more common it is.
+        // But no witness may keep all ticks just short of that.
+        let spread_ms = (900 * self.luck).isqrt() >> (self.late_ticks / 2).min(10);
         let overdue_at = (self.due_at + TIMELY_MS + spread_ms).max(self.grace_until);
         // Refusals use the budget up too, and say nothing of how late another witness is.
         let was_timely = self.timely_ticks >= MEMORY_TICKS;
@@ -139,10 +151,15 @@ impl Links {
     }
 
     /// A witness that does not even answer is soon replaced, unless the own link has fallen silent too. Then all may be
-    /// paused or overloaded, and each new connection would only join their backlog.
+    /// paused or overloaded, and each new connection would only join their backlog. One that answers is kept longer
+    /// once three witnesses agree that the world is late.
     fn held_until(&self, rival: &Link) -> Ms {
         let is_mute = self.own().is_none_or(|own| own.heard_at >= rival.heard_at + SILENCE_MS);
-        let quick_tries = if self.own().is_some() { 3 } else { 1 };
+        let quick_tries = match self.own() {
+            None => 1,
+            Some(_) if rival.greeting_ms.is_some() && self.opinions_among(&self.stalled) > 2 => 0,
+            Some(_) => 3,
+        };
         let doublings =
             (self.tries + self.budget.level(DOUBTS_FREE).max(0) - quick_tries).clamp(0, 4);
         let hold_ms = (TRIAL_MS << doublings).min(if is_mute { TRIAL_MS_MAX } else { HOLD_MS_MAX });
@@ -170,10 +187,8 @@ impl Links {
                 (self.late_ms_least, self.timely_ticks) = (now - self.due_at, 0);
             }
         }
-        if self.is_redial() {
-            self.redials.spend(self.redials_free(), now);
-        }
-        self.has_lost_one = false;
+        let is_patient = self.has_asked_another() && !self.is_silent(now);
+        self.pace.spend(if is_patient { OVERDUE_FREE } else { self.pace_free() }, now);
         self.tries += i64::from(self.tries == 0 || self.rival().is_some());
         // An overdue tick can open the rival just before the silence would.
         let follows_silence = is_first_rival && self.is_silent(now + SILENCE_MS / 2);
@@ -200,6 +215,7 @@ impl Links {
     pub(super) fn search(&mut self, now: Ms) {
         let seeks_near = self.finds_nearest && self.choice.handle_timely_tick();
         let may_doubt = now >= self.may_doubt_at();
+        let is_repeat = self.choice.has_departed();
         let Some(own) = &mut self.own else { return };
         let is_free = self.second.is_none() && self.choice.count() > 1;
         if own.crowded_tries > 0 {
@@ -211,11 +227,14 @@ impl Links {
                 self.dial(gateway, Role::Probe, TRIAL_MS_MAX, now);
             }
         } else if seeks_near
-            && self.budget.level(DOUBTS_FREE) < 0
+            && self.budget.level(if is_repeat { SEARCH_FREE } else { DOUBTS_FREE }) < 0
             && let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip_ms)
         {
             self.outputs.push_back(own.ping(now));
             if is_free && own.pings > PINGS_MIN {
+                if is_repeat {
+                    self.budget.spend(SEARCH_FREE, now);
+                }
                 self.choice.handle_probe(gateway);
                 self.dial(gateway, Role::Probe, TRIAL_MS_MAX, now);
             }
@@ -249,6 +268,7 @@ impl Links {
             ahead_since: None,
             has_own_kept_up: false,
             is_carrying: false,
+            owes_proof: false,
         });
     }
 }

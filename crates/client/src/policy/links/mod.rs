@@ -84,6 +84,8 @@ pub struct Link {
     has_own_kept_up: bool,
     /// Whether it gets a copy of each action, since the own link is silent or far behind.
     is_carrying: bool,
+    /// Whether it has been asked for a proof that the world is full, and has sent none since.
+    owes_proof: bool,
 }
 
 impl Link {
@@ -141,10 +143,10 @@ pub struct Links {
 
     /// For every connection that is opened while the own witness talks.
     budget: Backoff,
-    /// For a connection after a lost one, and for a silence. Neither waits for the budget.
-    redials: Backoff,
+    /// For every link that asks for ticks, be it paid from the budget or not.
+    pace: Backoff,
+    /// A silence does not wait for the budget.
     silences: Backoff,
-    has_lost_one: bool,
     /// The links that were opened in turn for the same trouble, with no tick and no verdict between them.
     tries: i64,
     /// No tick is overdue before this.
@@ -159,6 +161,8 @@ pub struct Links {
     scouts_due: i64,
     scout_at: Ms,
     couriers_due: i64,
+    /// Whether one has gone since the last receipt.
+    has_sent_courier: bool,
     /// The first gateway, until a courier has taken a join there.
     first_door: Option<Gateway>,
 }
@@ -192,9 +196,8 @@ impl Links {
             seats: BTreeMap::new(),
             is_after_halt: false,
             budget: Backoff::new(24_000 + 24 * luck, 1, 10),
-            redials: Backoff::new(share(2200), 0, 3),
+            pace: Backoff::new(share(1100), 1, 3),
             silences: Backoff::new(share(6500), 3, 30),
-            has_lost_one: false,
             tries: 0,
             grace_until: now,
             late_ms_least: 0,
@@ -203,6 +206,7 @@ impl Links {
             scouts_due: 0,
             scout_at: now,
             couriers_due: 0,
+            has_sent_courier: false,
         }
     }
 
@@ -246,6 +250,19 @@ impl Links {
     pub fn submit(&mut self, action: ActionNumber) {
         let links = self.own.iter().chain(self.second.iter().filter(|second| second.is_carrying));
         self.outputs.extend(links.map(|link| Output::Submit { link: link.id, action }));
+    }
+
+    pub fn ask_full(&mut self, after: i64) {
+        if let Some(own) = self.own.as_mut().filter(|it| it.greeting_ms.is_some() && !it.owes_proof)
+        {
+            own.owes_proof = true;
+            self.outputs.push_back(Output::AskFull { link: own.id, after });
+        }
+    }
+
+    pub fn handle_full(&mut self, id: LinkId, now: Ms) {
+        self.handle_heard(id, now);
+        self.get(id).into_iter().for_each(|link| link.owes_proof = false);
     }
 
     /// An overload delays recalls at every witness, and each move would begin the search anew.
@@ -398,7 +415,7 @@ impl Links {
     /// A new tick was timely. No honest witness ignores actions for long in such a world, so copies go to two others.
     pub fn handle_timely(&mut self, sender: &Sender, now: Ms) {
         self.timely_ticks += 1;
-        self.redials.handle_good_tick();
+        self.pace.handle_good_tick();
         self.silences.handle_good_tick();
         if sender.is_content(now) && self.own().is_none_or(|own| own.crowded_tries <= 0) {
             self.budget.handle_good_tick();
@@ -411,6 +428,13 @@ impl Links {
         } else {
             0
         };
+    }
+
+    /// A courier that has got through costs no try, or each censor in a run would use up two.
+    pub fn handle_receipt(&mut self) {
+        if std::mem::take(&mut self.has_sent_courier) {
+            self.budget.refund();
+        }
     }
 
     /// In an overload every witness is late and slow. A pause that runs already is not put off, or a cheat could do
@@ -512,8 +536,14 @@ impl Links {
         self.line.best().is_some() && self.stalled.len() as i64 >= self.gateways_for(2).max(1)
     }
 
+    /// Unlike a dead gateway, this one has paid for a handshake, and may be behind because of all who try it.
     pub fn handle_not_ready(&mut self, id: LinkId, now: Ms) {
         let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
+        // A login that waits says that the world has halted, so it keeps its tries.
+        if self.newest_at.is_some() {
+            self.pace.spend(self.pace_free(), now);
+        }
+        self.handle_busy(now);
         self.line.handle_not_ready(gateway, now);
         self.choice.handle_not_ready(gateway);
     }
@@ -533,9 +563,7 @@ impl Links {
     }
 
     pub fn handle_lost(&mut self, id: LinkId, has_lied: bool, now: Ms) {
-        let Some(link) = self.get(id) else { return };
-        let (gateway, has_stream) = (link.gateway, link.has_stream());
-        self.has_lost_one |= has_stream;
+        let Some(gateway) = self.get(id).map(|link| link.gateway) else { return };
         self.choice.round_trips_ms.insert(gateway, NEVER);
         if has_lied {
             self.choice.liars.insert(gateway);

@@ -72,6 +72,8 @@ struct Wire {
     /// The tick to send next, once the hello is answered.
     next: Option<i64>,
     resumes_after: i64,
+    /// The tick after which it owes a proof that the world is full.
+    full_after: Option<i64>,
     spoke_at: Ms,
 }
 
@@ -154,6 +156,7 @@ impl World {
                 }
                 Output::Hello { link, .. }
                 | Output::Ping { link }
+                | Output::AskFull { link, .. }
                 | Output::Submit { link, .. } => link,
                 Output::Close { link } => {
                     self.wires.remove(&link).expect("only an open link is closed");
@@ -175,6 +178,8 @@ impl World {
     /// Says at most one thing on this link.
     fn serve(&mut self, link: LinkId) {
         let (now, seen, luck) = (self.now, self.seen, self.draw(1000));
+        let is_short = |it: &&Mood| matches!(it, Mood::HalfBusy | Mood::Flooded | Mood::Rationing);
+        let is_full = 2 * self.moods.iter().filter(is_short).count() > self.moods.len();
         let Some(wire) = self.wires.get_mut(&link) else { return };
         let (mood, certified) = (self.moods[wire.gateway], (now - 400) / TICK_MS);
         let newest = match mood {
@@ -190,6 +195,10 @@ impl World {
             (_, Mood::Dead) => Input::Lost { link, has_lied: false },
             (Some(Output::Dial { .. }), _) => Input::Opened { link },
             (Some(Output::Ping { .. }), _) => Input::Pong { link },
+            (Some(Output::AskFull { after, .. }), _) => return wire.full_after = Some(after),
+            (None, _) if is_full && wire.full_after.take_if(|it| *it < newest).is_some() => {
+                Input::Full { link, tick: newest }
+            }
             (Some(Output::Hello { .. }), Mood::Full) => {
                 let return_ms = RETURN_MS_MAX * luck as Ms / 1000;
                 let lasts_ms = return_ms.max(Wait::RETURN_MS_MIN.into()) + Ms::from(Wait::GRACE_MS);

@@ -42,6 +42,7 @@ pub fn recorded() -> impl Iterator<Item = String> {
             refusing(Picky, 1),
             refusing(Rationing, 1),
             late_after_a_halt(),
+            searching_again(),
             full_everywhere(),
             troubles_in_a_full_world(),
         ])
@@ -70,18 +71,18 @@ fn refusing(mood: super::Mood, count: usize) -> World {
     world
 }
 
-/// The door after a shut one delivers, and then all doors refuse.
+/// All doors refuse, and prove that the world is full.
 fn full_everywhere() -> World {
     let mut world = World::new(0, vec![Honest; 10]);
     world.pass(3_000);
-    world.moods[0] = Flooded;
-    world.act(0..30);
     world.moods.fill(Flooded);
     let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
-    world.act(30..80);
-    assert_eq!(own(&world), Some(1), "a second full door is left as quickly as the first");
-    world.act(80..200);
-    assert!(own(&world) > Some(1), "one receipt keeps a player for ever");
+    world.act(0..60);
+    assert_eq!(own(&world), Some(0), "a door is left although it has a proof");
+    world.act(60..80);
+    assert!(own(&world) > Some(0), "a proof keeps a player for ever");
+    world.moods.fill(Honest);
+    world.act(80..110);
     world
 }
 
@@ -90,13 +91,13 @@ fn troubles_in_a_full_world() -> World {
     let mut world = World::new(0, vec![Rationing; 10]);
     world.pass(3_000);
     world.moods[0] = Flooded;
-    world.act(0..45);
+    world.act(0..80);
     let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
     assert_eq!(own(&world), Some(1));
     world.moods.fill(Paused);
     world.pass(2_500);
     world.moods.fill(Rationing);
-    world.act(45..95);
+    world.act(80..95);
     let censor = own(&world).unwrap();
     world.moods[censor] = Censor;
     world.act(95..123);
@@ -106,6 +107,18 @@ fn troubles_in_a_full_world() -> World {
     let successor = own(&world);
     world.act(127..137);
     assert_eq!(own(&world), successor, "a full door is left at its first refusal");
+    world
+}
+
+/// A player finds a near witness, is sent away by it, and finds another.
+fn searching_again() -> World {
+    let mut world = World::new(5, vec![Honest; 13]);
+    let own = |world: &World| world.policy.own().map(|(_, gateway)| gateway);
+    world.pass(9_000);
+    assert_eq!(own(&world), Some(2));
+    world.moods[..3].fill(Dead);
+    world.pass(40_000);
+    assert_eq!(own(&world), Some(7));
     world
 }
 
