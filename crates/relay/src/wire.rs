@@ -65,6 +65,8 @@ pub enum Request {
     /// `Option<Option<(Ids, Recalled)>>`: as [`Self::Receipts`] for `ids`, and for those of `searched` who have receipts.
     /// `Some(None)` if that is nobody. A witness of 0.2.0 refuses it.
     Search { tick: Tick, ids: Ids, searched: Ids },
+    /// `Option<Fullness>`: the newest. A witness of 0.2.0 gives no answer.
+    Fullness,
 }
 
 pub type Recalled = (Certificate, Vec<ReceiptsProof>);

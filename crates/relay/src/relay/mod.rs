@@ -36,7 +36,7 @@ use crate::{
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hollowmere_gateway::{Clock, Lookup, LookupAnswer};
+use hollowmere_gateway::{Clock, Lookup, LookupAnswer, NewestFullness};
 use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{Epoch, Founding, Handover, decode, encode};
 use parking_lot::Mutex;
@@ -80,6 +80,7 @@ pub struct Relay {
     actions: Queue<actions::Offer>,
     recalls: recalls::Recalls,
     rooms: rooms::Rooms,
+    fullness: NewestFullness,
     gateways: Mutex<Vec<String>>,
     counters: Mutex<Counters>,
 }
@@ -106,6 +107,7 @@ impl Relay {
             actions: Queue::new(actions::WAITING_MAX),
             recalls: recalls::Recalls::default(),
             rooms: rooms::Rooms::new(),
+            fullness: NewestFullness::default(),
             gateways: Mutex::default(),
             counters: Mutex::default(),
         })
@@ -119,6 +121,7 @@ impl Relay {
             self.serve_confirms(),
             self.serve_fetches(),
             self.forward_actions(),
+            self.fetch_fullness(),
             self.serve_recalls(),
             self.rooms.give_turns(&*self.clock),
             self.learn_gateways(),
