@@ -23,12 +23,20 @@ impl Bearing {
         self.caps[usize::from(peer)] = cap;
     }
 
+    /// How many peers are silent or catching up, so that their doors are shut.
+    pub fn absent_count(&self, live_peers: &[WitnessId]) -> usize {
+        self.caps.len() - 1 - self.told(live_peers).count()
+    }
+
+    fn told(&self, live_peers: &[WitnessId]) -> impl Iterator<Item = u32> {
+        let peers = live_peers.iter().filter(|&&peer| peer != self.me);
+        peers.filter_map(|&peer| *self.caps.get(usize::from(peer))?)
+    }
+
     /// No more than `own`. Liars and absentees who are a third together lower it at most to the
     /// figure of the slowest honest witness, for whom they could make every certificate wait anyway.
     pub fn cap(&self, own: u32, live_peers: &[WitnessId]) -> u32 {
-        let peers = live_peers.iter().filter(|&&peer| peer != self.me);
-        let mut caps = Vec::from_iter(peers.filter_map(|&peer| *self.caps.get(usize::from(peer))?));
-        caps.push(own);
+        let mut caps = Vec::from_iter(self.told(live_peers).chain([own]));
         // With everybody there the cut's own rule is right, and without a quorum nothing is signed.
         if !(self.quorum..self.caps.len()).contains(&caps.len()) {
             return own;

@@ -165,10 +165,12 @@ impl OwnLane {
         self.unsealed.iter().map(Action::work).sum()
     }
 
-    /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
-    pub fn handle_full_door(&mut self, cap: u32) {
+    /// Players wanted more than the share, or than the `work_max` that the door is held back to, and nobody knows how
+    /// much. An even share is always granted.
+    pub fn handle_full_door(&mut self, cap: u32, work_max: Option<usize>) {
         self.was_full = true;
-        self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
+        let share = self.share.min(work_max.unwrap_or(usize::MAX));
+        self.peak = self.peak.max(share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
     fn demand(&self, cap: u32) -> Demand {
@@ -271,7 +273,9 @@ impl OwnLane {
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
         let had_room = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
         let works = || cut.demands.iter().map(|it| it.work as usize);
-        let (demanded, cap) = (works().sum::<usize>(), shares::cap(&self.founding, &cut.demands));
+        let demanded = works().sum::<usize>();
+        // Doors share out what is borne, also where voters would accept more.
+        let cap = shares::borne(&self.founding, &cut.demands) as usize;
         self.short_count = if demanded > cap { self.short_count.saturating_add(1) } else { 0 };
         self.is_cap_tight = self.short_count >= TIGHT_CUTS
             || self.is_cap_tight && demanded + works().map(ample_headroom).sum::<usize>() > cap;

@@ -34,7 +34,7 @@ const HELD_BACK_PART_MIN: u32 = 64;
 pub const DOOR_WORK_MIN: usize = 2 * Action::WORK_MAX;
 
 /// The most that a quorum can bear, since a certificate waits for the slowest of a quorum.
-fn borne(founding: &EpochFounding, demands: &[Demand]) -> u32 {
+pub fn borne(founding: &EpochFounding, demands: &[Demand]) -> u32 {
     let mut caps: Vec<_> = demands.iter().map(|demand| demand.cap).collect();
     *caps.select_nth_unstable(founding.faults_max()).1
 }
@@ -43,6 +43,14 @@ fn borne(founding: &EpochFounding, demands: &[Demand]) -> u32 {
 pub fn cap(founding: &EpochFounding, demands: &[Demand]) -> usize {
     let allowed = founding.tick_work_range();
     borne(founding, demands).clamp(*allowed.start(), *allowed.end()) as usize
+}
+
+/// The cap that leaves `work` for the lanes whose owners are not absent.
+///
+/// Voters keep room for one batch in every lane. Doors that are [`held_back`] keep none for the absent.
+pub fn cap_for(founding: &EpochFounding, work: u32, absent_count: usize) -> u32 {
+    let cap = work.saturating_add((absent_count * founding.batch_work_max()) as u32);
+    if cap < *founding.tick_work_range().start() { work } else { cap }
 }
 
 /// What each lane is sure to get of this cap, if it demands so much.
@@ -96,13 +104,13 @@ pub fn fair_level(mut amounts: Vec<usize>, mut budget: usize) -> usize {
     usize::MAX
 }
 
-/// The cap that a witness asks for while so much work is ordered and not yet certified.
+/// What is left of a cap while so much work is ordered and not yet done.
 ///
 /// One full tick in progress is usual, and changes nothing. More means that the witnesses are slower
 /// than the cap assumes, and the brake then lowers the cap of all lanes alike. A brake that each door
 /// applied to itself would only hand the honest lanes' work to the cheats.
-pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
-    (cap as usize * 5 / 2).saturating_sub(uncertified_work).min(cap as usize) as u32
+pub fn braked(cap: u32, waiting_work: usize) -> u32 {
+    (cap as usize * 5 / 2).saturating_sub(waiting_work).min(cap as usize) as u32
 }
 
 #[cfg(test)]

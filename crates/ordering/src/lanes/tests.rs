@@ -22,6 +22,9 @@ struct Doors {
     delay_ticks: u64,
     /// Nor does it name so many of a lane's newest batches, as when voters have not claimed them yet.
     unclaimed_count: usize,
+    /// The cap that the living ask for. The last so many owners are dead.
+    cap: u32,
+    dead_count: usize,
     /// By lane, each with that tick.
     unnamed: Vec<VecDeque<(Arc<Batch>, Tick)>>,
 }
@@ -45,6 +48,8 @@ impl Doors {
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
             delay_ticks: 0,
             unclaimed_count: 0,
+            cap: scene.founding.tick_work,
+            dead_count: 0,
             unnamed: vec![VecDeque::new(); count],
             scene,
         }
@@ -67,13 +72,16 @@ impl Doors {
 
     /// Offers each lane so many actions of the usual mix. Returns how many each did not take.
     fn tick(&mut self, offers: &[usize]) -> Vec<usize> {
-        let (tick, cap) = (self.cut.closed + 1, self.scene.founding.tick_work);
+        let (tick, cap) = (self.cut.closed + 1, self.cap);
+        let (founding, demands) = (&self.scene.founding, &self.cut.demands);
         let (mut named, mut refused) = (Vec::new(), Vec::new());
-        for ((lane, &offered), unnamed) in self.lanes.iter_mut().zip(offers).zip(&mut self.unnamed)
-        {
+        let lanes = self.lanes.iter_mut().zip(offers).zip(&mut self.unnamed).zip(0..);
+        for (((lane, &offered), unnamed), id) in lanes.take(offers.len() - self.dead_count) {
             let is_prompt =
                 self.delay_ticks == 0 && self.unclaimed_count == 0 && unnamed.is_empty();
             let (mut room, mut admitted) = (lane.room(tick), Vec::new());
+            let work_max = shares::held_back(founding, demands, id, cap);
+            room.work = room.work.min(work_max.unwrap_or(usize::MAX));
             while admitted.len() < offered {
                 let price = match self.rng.random_range(0..100) {
                     _ if offered == ENDLESS => 8,
@@ -86,7 +94,7 @@ impl Doors {
                 admitted.push(self.actions[price].clone());
             }
             if room.sure_work() < Action::WORK_MAX {
-                lane.handle_full_door(cap);
+                lane.handle_full_door(cap, work_max);
             }
             refused.push(if offered == ENDLESS { 0 } else { offered - admitted.len() });
             let seal = Seal { tick, closing: true, cap: Some(cap), ..Seal::default() };
@@ -100,7 +108,9 @@ impl Doors {
             named.push(Vec::from_iter(unnamed.drain(..count).map(|(batch, _)| batch)));
             assert!(!is_prompt || unnamed.is_empty(), "a door keeps within its share");
         }
-        assert!(named.iter().flatten().map(|batch| batch.work).sum::<usize>() <= cap as usize);
+        let work = named.iter().flatten().map(|batch| batch.work).sum::<usize>();
+        assert!(work <= shares::cap(founding, demands));
+        named.resize(offers.len(), Vec::new());
         self.cut = self.cut.next(tick, &named);
         for (lane, share) in self.lanes.iter_mut().zip(self.cut.shares(&self.scene.founding)) {
             lane.handle_final(&self.cut, share);
@@ -176,6 +186,28 @@ fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
 fn under_a_tight_cap_no_lane_keeps_room_in_reserve_that_a_busier_one_needs() {
     let refused = Doors::with_cap(64, 31_500).play(PEAK_ACTIONS, (64, 0.5), false);
     assert!(refused[10..].iter().sum::<usize>() < 20 * PEAK_ACTIONS / 100, "{refused:?}");
+}
+
+/// A quarter of the peak is 6,700 units, and voters always accept 26,000.
+#[test]
+fn doors_that_are_held_back_keep_no_such_room_either() {
+    let mut doors = Doors { cap: 9_000, ..Doors::new(64) };
+    doors.play(PEAK_ACTIONS, (64, 0.5), false);
+    let refused = doors.play(PEAK_ACTIONS / 4, (64, 0.5), false);
+    assert!(refused[15..].iter().sum::<usize>() < 15 * PEAK_ACTIONS / 4 / 100, "{refused:?}");
+}
+
+/// The peak is 26,800 units.
+#[test]
+fn the_living_get_all_the_work_that_they_bear_and_no_more() {
+    let founding = Doors::new(64).scene.founding;
+    for work in [5_000, 17_000, 18_000, 26_000, 31_500] {
+        let cap = shares::cap_for(&founding, work, 21);
+        let mut doors = Doors { cap, dead_count: 21, ..Doors::new(64) };
+        let refused = doors.play(2 * PEAK_ACTIONS, (43, 0.0), false);
+        let admitted = 1.49 * (2 * PEAK_ACTIONS - refused[29]) as f64;
+        assert!((0.9..1.03).contains(&(admitted / f64::from(work))), "{admitted} of {work}");
+    }
 }
 
 /// By the cap, Mbit/s, actions a second, living lanes and their skew.

@@ -32,6 +32,8 @@ pub fn progress(founding: &Founding, saved: Tick) -> Progress {
         needed_after: saved,
         keep_after: saved.saturating_sub(KEPT_TICKS),
         tick_work: founding.tick_work,
+        executed: saved,
+        world_work: founding.tick_work,
         signing_work: founding.tick_work,
         caught_up: true,
         ..Progress::default()
