@@ -56,7 +56,7 @@ Nothing was lost or forked. The folders now have format 3, so that it refuses th
 
 ## What is left
 
-- The note beside the key can lack the last tick. If no member of an uncounted reopening has that tick in any form, it is certified anew.
+- The note beside the key can lack the last tick. If no member of an uncounted reopening has that tick in any form, it is certified anew. [A second note](bugs/attested-tick-forgotten-at-a-reboot.md) now covers a halt.
 - A witness started on an old copy of its log beneath a bare mount point, and a short absence escaped the checks. [Folders are now held open](held-folders.md).
 - Nothing is known of the mounts before a node's first start on this build. We thought that an archive beneath a bare mount point would then stay empty. An independent test showed segments there.
 - The same test found [two more ways past the note of mounts](bugs/mounts-that-the-note-misses.md), and no fork.

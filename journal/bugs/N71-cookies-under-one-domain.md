@@ -1,6 +1,6 @@
 # N71: a witness's cookies can lock a browser out of others under its domain
 
-**Fixed in Chromium, behind the shipped nginx.** That serves the page whatever cookies come. The page opens its streams from a frame that has no cookies. In a browser without `credentialless` frames, streams to witnesses under the cheat's domain may still stay shut. It needs witnesses whose URLs share a host or a registered domain, such as `ada.example.org` and `bram.example.org`. Nothing is lost, and no answer is false.
+**Fixed in Chromium, and at a gateway without a proxy.** A gateway and the shipped nginx serve the page whatever cookies come. The page opens its streams from a frame that has no cookies. In a browser without `credentialless` frames, streams through nginx to witnesses under the cheat's domain may still stay shut. It needs witnesses whose URLs share a host or a registered domain, such as `ada.example.org` and `bram.example.org`. Nothing is lost, and no answer is false.
 
 **How it showed.** Suspected after [N43](N43-cookies-lock-python-out.md), and then shown in Chromium. A cheat set 20 KB of cookies as a stream was opened. The browser could then open no stream to an honest witness on another port of that host.
 Nor could it load the page from there. By reading, the same holds for other hosts under the domain. It lasts until the cookies are deleted. A player who deletes all of a site's data for that deletes the page's keys too.
@@ -21,7 +21,10 @@ A later trial over https, in Chromium 156 with third parties' cookies allowed, s
 
 **The first visit.** A browser without a stored copy was still locked out of the page. nginx now answers a GET whose headers are too long by asking the witness without them, and discards the rest of the request, so its memory stays bounded.
 Such a page comes uncompressed, and on a connection for each file. `Clear-Site-Data` was rejected, since any site could then have a browser's cookies for the operator's whole domain deleted.
-A gateway that is reached without nginx still refuses: its HTTP library answers 431 before any of our code runs. "a witness without nginx serves its page whatever cookies come" is expected to fail. No other browser was tried.
+No other browser was tried.
+
+**Without nginx.** The gateway's HTTP library answered 431 before any of our code ran. `crates/gateway/src/cookies.rs` now empties each `Cookie` line as it is read, up to 1 MiB in a request, and charges those bytes as it does a body's. It holds none of them.
+It stops for good on a connection once a request may have a body, so that it cannot disagree with the library on where the next begins. "a witness without nginx serves its page whatever cookies come" was the expected failure. The cost is one pass over the bytes of each head.
 
 **Cost.** One hidden frame, one inline script that the page's content security policy admits by its hash, and one more copy of each frame's bytes. The time was not measured.
 

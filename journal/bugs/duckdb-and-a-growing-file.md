@@ -1,11 +1,19 @@
-# DuckDB fails on an export that is kept current
+# DuckDB failed on an export that was kept current
 
-**Open.** A following export renames a longer file over the newest one, with its columns at new offsets. No query gave a wrong result. Found by a tester (model).
+**Fixed.** A longer file begins with all the bytes of the last one but its footer. No query ever gave a wrong result. Found by a tester (model).
 
-**How to show it.** Query a new export while `replay --export --follow` runs. A query that works for 2.5 s before its scan failed 62 times of 62, with `TProtocolException: Invalid data`. The guide's quick query failed once in 1,500 runs. With an older file before the growing one, 1 of 50,000 failed. pandas never failed, and Polars 7 times of 5,988.
+**How it showed.** While `replay --export --follow` ran, a query that worked for 2.5 s before its scan failed 62 times of 62, with `TProtocolException: Invalid data`. The guide's quick query failed once in 1,500 runs. pandas never failed, and Polars 7 times of 5,988.
 
-**Cause,** inferred. DuckDB reads the footer when it plans, and opens the name again to scan.
+**Cause.** Each round renamed a longer file over the newest one, with its columns at new offsets. DuckDB reads the footer when it plans, and opens the name again to scan.
 
-**A fix.** Add each round as a row group, so that an old footer stays true. That makes thousands of tiny groups, so a file would have to be compacted under a new name.
+**Fix.** `export/file.rs` adds each round as a row group. After 64 of those it writes their rows once more as one group, which takes their place in the footer. The old bytes stay.
 
-**Test,** expected to fail: `known_issue_a_file_that_grows_keeps_its_earlier_rows_where_they_were` in `crates/hollowmere/src/replay/export/table.rs`.
+| Option that lost, by argument | Why |
+| --- | --- |
+| Only add groups | A file would have 3,000 of them, and every later query would read a footer of megabytes. |
+| Compact under a new name | Between the two renames a query sees rows twice or not at all. |
+| A file for each round | 43,000 files a day in each table. |
+
+**Cost.** A quiet world's followed files hold most rows twice, once in small groups that compress badly. No file has Parquet's index of pages any more, only each group's statistics. Polars was not tried again.
+
+**Test.** `a_file_that_grows_keeps_its_earlier_rows_where_they_were` in `export/table.rs` was the expected failure, so it was seen failing. It now goes through 300 rounds, and reads each back.

@@ -1,23 +1,20 @@
-# An archived hand-over bound a reopening to a tick that nobody could reach
+# A hand-over outlasted its tick, and bound a reopening to a tick that nobody could reach
 
-**Fixed** for the archive. An independent test of the disks showed it on real processes.
+**Fixed,** first for the archive and then for the state folder. An independent test of the disks showed it on real processes.
 
-**How it showed.** Soon after a newcomer had accepted, every witness lost its log and its state. The draft's base was the tick of the acceptance, "whose state is with nobody", and no flag gives a certificate up.
+**How it showed.** Soon after a newcomer had accepted, every witness lost its log. The draft's base was the tick of the acceptance, "whose state is with nobody", and no flag gives a certificate up.
 
-**Cause.** The hand-over, which holds that tick's certificate, went to the archive within seconds. The tick's record waited in the log for up to 1,000 ticks.
+**Cause.** The hand-over holds that tick's certificate. It went to the state folder at once, and to the archive within seconds. The tick's record waited in the log for up to 1,000 ticks.
 
-**Fix.** A hand-over waits while its record is only in the log, and that log file is closed and archived at once.
+**Fix.** The log folder gets a hand-over at once, and that log file is closed and archived. The archive and the state folder get it after that segment. So outside the log, the certificate is only where the tick can be reached.
+A hand-over is learned a moment before its record is appended, so it also waits for a tick that is about to be logged.
+
+We had thought that the state folder could not wait. But a start reads the chain from the log folder too, and whoever has a state of the notice finds the hand-over in it. No state needs the chain before the new seats begin.
+So beside an archive that is down, the state folder's copy waits for half of the notice, 100 ticks. A checkpoint begins at least every 50.
 
 **Cost.** One short segment for each change of seats.
 
-**What is left.** The hand-over is still written a moment before that segment. And the state folder gets it at once: if every log is lost within those few seconds, and the state folders are kept, the base is out of reach as before.
-The [step for a follower's history](../../docs/reopening.md#when-every-log-is-lost) then ends the halt, with the folders of the newcomer or of a follower.
-`a_hand_over_outlasts_the_log_only_together_with_its_tick` in `crates/witness/src/driver/disks/tests/holes.rs` is expected to fail. It shows that moment, and not the reopening.
+**What remains.** If every log is lost before that segment is written, the tick is gone like any other of the last seconds, unless the newcomer or a follower has it. The note beside the key then asks for [a waiver of that tick](../../docs/reopening.md#a-lost-tick), where the halt had no end.
+A segment that also has ticks of the new seats, after an archive was down for the whole notice, still follows its hand-over by one write.
 
-**No fix was built.** Each way that we saw is worse:
-
-- Ticks wait for the state folder's copy of the chain. If that waited for the archive, an archive that is down would stop its witness.
-- If only checkpoints waited, a start would not know its seat, since it reads the chain from the state folder before the log is open.
-- A reopening that ignored the certificate would fork the world against the newcomer, which has that tick.
-
-**Test.** `a_hand_over_goes_to_the_archive_together_with_the_record_of_its_tick` in `crates/history/tests/history/archive.rs`.
+**Tests.** `a_hand_over_outlasts_the_log_only_together_with_its_tick` in `crates/witness/src/driver/disks/tests/holes.rs` was the expected failure, and is unchanged. It shows that moment, and not the reopening. `a_hand_over_goes_to_the_archive_together_with_the_record_of_its_tick` is in `crates/history/tests/history/archive.rs`.

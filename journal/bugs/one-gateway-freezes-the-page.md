@@ -1,11 +1,13 @@
-# One gateway freezes the page
+# One gateway froze the page
 
-**Open.** The page's streams pass through one frame, which posts a message for each frame of a socket, without a bound. Found by a tester (model).
+**Fixed.** The frame that carries the page's streams closes a socket that is 2,048 frames ahead of the worker. Found by a tester (model).
 
-**How to show it.** Connect the page to a proxy that sends valid one-byte `Filler` frames in place of ticks. At 30,000 a second, on three shared cores, it said "Connecting" for all 40 s and opened no other stream (4 of 4). At 8,000 it moved in 3 s. The Node, Python and Rust clients left a flood of 200,000 within 3.4 s.
+**How it showed.** A proxy sent valid one-byte `Filler` frames in place of ticks. At 30,000 a second, on three shared cores, the page said "Connecting" for all 40 s and opened no other stream (4 of 4). The Node, Python and Rust clients left a flood of 200,000 within 3.4 s.
 
-**Cause,** inferred and not profiled. The worker's orders to dial and to close wait on the thread that `web/src/page/relay-frame.js` saturates.
+**Cause,** inferred and not profiled. `web/src/page/relay-frame.js` posted a message for each frame, without a bound. The worker's orders to dial and to close waited on the thread that this saturated.
 
-**A fix.** Let the worker acknowledge frames, and close a socket that is too far ahead. The bound must pass an honest backlog in a tab that has slept.
+**Fix.** The worker tells the frame of every 128 frames that it has read. Those messages wait behind a flood just as its orders do, so a flood closes its own socket.
 
-**Test,** expected to fail: "a gateway's flood of tiny frames does not queue up without bound" in `web/test/relay-frame.test.ts`. It shows the inferred cause, and runs no browser.
+**Cost.** A tab that wakes to a backlog of over 2,048 frames may connect again. It first reads those, so it goes on from the last tick among them.
+
+**Tests.** "a gateway's flood of tiny frames does not queue up without bound" in `web/test/relay-frame.test.ts` was the expected failure.

@@ -1,12 +1,22 @@
-# The key's disk comes back, and no tick is noted there again
+# The key's disk came back, and no tick was noted there again
 
-**Open.** A restart ends it. Until then the guard against a restored log is as old as that note, and `status` names the disk. Found by a tester (model). It came with [holding that folder](the-keys-disk-is-not-held.md). No test shows it.
+**Fixed.** Every folder that has had the name and the key gets every note. A witness does not start on a copy of its key beneath the mount point. Found by a tester (model). It came with [holding that folder](the-keys-disk-is-not-held.md).
 
 **How it showed.** The key's disk failed and was mounted again, or the folder was replaced by a copy. At tick 143 the note said 14, and `status` called a sound disk failing.
 
-**Cause.** The folder was opened once, so every write went to the dead one. So do those of the tag and the seal. By the code, a witness whose disk had come back before its first signature would have ended, unable to remove the seal.
+**Cause.** The folder was opened once, so every write went to the dead one. So did those of the tag and the seal.
 
 **A fix that was reverted.** In 6ddf1cd6 the witness left the held folder for any other of its name that had the key. The next tester (model) copied the key to its own disk, left the first copy beneath the mount point, and unmounted that disk lazily.
-The notes then went to the log's disk, and `status` said that all was well. After a restored log, a reboot and a false vouch at three of four witnesses, one tick was certified twice, in three runs of three. Without that commit the vouch is refused. Release 0.2.0 forks there too.
+The notes then went to the log's disk, and `status` said that all was well. After a restored log, a reboot and a false vouch at three of four witnesses, one tick was certified twice, in three runs of three. Release 0.2.0 forks there too.
 
-**What to try.** Write the notes to every folder that was held, and keep the alarm while a folder that has lost its name still takes writes.
+**Fix.** `node/key_folder.rs` takes up such a folder, and keeps the old one. It lets the old one go only if that is deleted, or fails while the new one has its inode and time of birth: it is then the same folder on another device.
+Until then the alarm stays. Failing alone is not enough, since a disk that has died over a copy may return at the next boot with an old note. A later tick in a folder that is taken up is not overwritten.
+
+**The same mistake at a start.** A witness that started without the key's disk, on the copy beneath, left the true notes behind with no alarm at all. The log's note of mounts now has the key's disk too, and the start and `doctor` refuse a bare mount point there.
+Another file system in that place passes, so a key on a tmpfs or restored to a new disk needs no command. A read-only key folder has no notes, and is not checked.
+
+**Cost.** A key that is moved to the disk beneath needs `give-up-folders`. A folder that was moved aside and replaced by a copy raises the alarm until it is deleted or the witness restarts.
+
+**What remains.** A log that was restored from before the key got its own disk has no note of that disk.
+
+**Tests.** `a_copy_of_the_key_gets_the_notes_too_…` in `node/key_note.rs`, `a_first_signature_changes_the_seal_…` in `node/mark.rs`, and on real processes `a_copy_of_the_key_beneath_its_mount_point_…` in `tests/disks/held.rs`.

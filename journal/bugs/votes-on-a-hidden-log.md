@@ -21,8 +21,15 @@ The tests are in `held.rs`, and that of `holders` in `seats.rs`. Each fails with
 
 **Cost.** A log that was moved to the disk beneath, or replaced by a copy where the service manager binds it onto itself, now needs `give-up-folders`. So does a witness of 6df7ebea that loses only its log and upgrades at once. The note's format is unchanged.
 
+## Where no note can exist
+
+If the log and the state share a disk that is away, and no other folder takes writes or it is the first start after 6df7ebea, the witness has no note. It now reads `/etc/fstab` then, and begins no log beneath a bare mount point that is listed there.
+The cost is that the line of a disk that is lost for good must be taken out first. `a_witness_without_any_note_begins_no_log_…` in `held.rs` shows it.
+
 ## What nothing on the machine can show
 
-- The log and the state share a disk that is away, and no other folder takes writes or it is the first start after 6df7ebea. The witness sees what a wiped one sees, and starts as lost. `doctor` warns of the first case.
+In each of these cases the node reads the very bytes that a wiped or restored one would read, and that one must start without a command. So no rule in the node can tell them apart. It starts as lost or unsure, and casts no vote that could contradict its true log.
+
+- The log and the state share a disk that is away, and no other folder takes writes or it is the first start after 6df7ebea, and `/etc/fstab` does not list that disk. The witness sees what a wiped one sees, and starts as lost. `doctor` warns of the first case.
 - In a container, a volume whose disk the host has not mounted looks like a new disk. An old copy of the log there is judged like any restored one.
 - A follower that 6df7ebea ran for under 1,000 ticks cannot show that it had an archive.
