@@ -1,6 +1,6 @@
 //! Doors, demands and shares in a closed loop, at the size of a full world.
 
-use super::{Batch, OwnLane, Seal};
+use super::{Batch, OwnLane, Seal, shares};
 use crate::{cuts::Cut, testing::Scene};
 use hollowmere_protocol::{Action, FoundingRecord, Tick};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
