@@ -286,3 +286,17 @@ fn a_newcomers_last_10_s_wait_only_while_the_old_committee_cannot_certify_its_la
         "five can sign"
     );
 }
+
+#[test]
+fn a_disk_or_a_host_within_the_bounds_excuses_no_late_tick() {
+    let is_quorum_healthy = |harms: &[&str]| {
+        let faults = harms.iter().map(|it| format!("{{ at_s = 1, who = {{ ids = [0] }}, {it} }}"));
+        let dead = "{ at_s = 1, do = 'kill', who = { ids = [5, 6] } }".to_owned();
+        health(&Vec::from_iter(faults.chain([dead])).join(",")).quorum_connected(5_000, 7_000)
+    };
+    let (disk, host) = ("do = 'slow_disk', delay_ms = 200", "do = 'stolen_cores', percent = 50");
+    assert!(is_quorum_healthy(&[disk]) && is_quorum_healthy(&[host]));
+    assert!(!is_quorum_healthy(&["do = 'slow_disk', delay_ms = 201"]));
+    assert!(!is_quorum_healthy(&["do = 'stolen_cores', percent = 51"]));
+    assert!(!is_quorum_healthy(&[disk, host]));
+}
