@@ -245,3 +245,32 @@ async fn an_archive_that_returns_after_it_was_given_up_in_a_halt_is_not_missing(
     is_advised(&world, 0, "wait until 3 witnesses reach each other").await;
     assert_eq!(missing(&world).await, Some(Vec::new()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_begins_anew_on_each_scratch_volume_of_the_same_device() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    shell(&world, 0, &format!("cp -a data/state/. {}", first.path().display()));
+    let Some(mounted) = mount(&world, first.path(), "data/state") else { return };
+    world.start_all().await;
+    has_tags(&world).await;
+    world.kill(0);
+    drop(mounted);
+    let _mounted = mount(&world, second.path(), "data/state");
+    world.start(0);
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_that_a_service_unit_binds_onto_itself_is_noted_as_no_disk() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let state = world.nodes[0].folder.join("data/state");
+    let Some(bound) = mount(&world, &state, "data/state") else { return };
+    world.start_all().await;
+    has_tags(&world).await;
+    world.kill(0);
+    drop(bound);
+    shell(&world, 0, "mv data/state lost");
+    world.start(0);
+    world.recovers(0).await;
+}

@@ -282,7 +282,9 @@ impl Mounts {
             .map(|it| way.top_above(it))
             .is_some_and(|top| expected(&top.path).flatten().is_some_and(|disk| disk != top.disk));
         // A log or a key that was copied there is for the witness to judge, and a state can be fetched again.
-        if is_on_a_new_disk && (is_labelled || folder == self.state || folder == self.own) {
+        if is_on_a_new_disk && (is_labelled || folder == self.state || folder == self.own)
+            || folder == self.state && mounted.is_some_and(|it| it.is_disk)
+        {
             return Ok(());
         }
         let way_out = match noted.contains_key(point) {

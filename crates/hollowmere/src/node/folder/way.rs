@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     env, fs, io,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{DirEntryExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -29,6 +29,8 @@ pub struct Step {
     pub held: HeldFolder,
     pub disk: u128,
     pub is_mount_point: bool,
+    /// Whether it is one, and no folder that is only bound onto itself, as a service unit does it.
+    pub is_disk: bool,
     device: u64,
 }
 
@@ -72,7 +74,14 @@ impl Way {
         let is_mount_point = self.steps.last().is_none_or(|above| above.device != device)
             || statx(CWD, held.path(), AtFlags::empty(), StatxFlags::empty())
                 .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
-        self.steps.push(Step { path, held, disk, is_mount_point, device });
+        // A folder's list has the inodes that mounts hide.
+        let hides_itself = |above: &Step| {
+            let mut entries = fs::read_dir(above.held.path()).into_iter().flatten().flatten();
+            entries.any(|it| it.file_name() == name && it.ino() == about.ino())
+        };
+        let above = self.steps.last().filter(|above| above.device == device);
+        let is_disk = is_mount_point && !above.is_some_and(hides_itself);
+        self.steps.push(Step { path, held, disk, is_mount_point, is_disk, device });
         Ok(())
     }
 
@@ -104,15 +113,15 @@ impl Way {
         while !self.is_whole() {
             self.step(true)?;
         }
-        let mounted = self.steps.iter().filter(|step| step.is_mount_point);
+        let mounted = self.steps.iter().filter(|step| step.is_disk);
         let disks = mounted.map(|step| (step.path.clone(), Some(step.disk))).collect();
         Ok((self.steps.pop().ok_or(io::ErrorKind::NotFound)?.held, disks))
     }
 }
 
-/// `None` unless that is a mount point.
+/// `None` unless a disk is mounted there.
 pub fn disk_at(point: &Path) -> Option<u128> {
-    Way::to(point).at(point).filter(|step| step.is_mount_point).map(|step| step.disk)
+    Way::to(point).at(point).filter(|step| step.is_disk).map(|step| step.disk)
 }
 
 /// The path and the folders above it, along every link on the way, whether or not they are there.
