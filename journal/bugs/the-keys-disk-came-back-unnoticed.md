@@ -20,3 +20,11 @@ Another file system in that place passes, so a key on a tmpfs or restored to a n
 **What remains.** A log that was restored from before the key got its own disk has no note of that disk.
 
 **Tests.** `a_copy_of_the_key_gets_the_notes_too_…` in `node/key_note.rs`, `a_first_signature_changes_the_seal_…` in `node/mark.rs`, and on real processes `a_copy_of_the_key_beneath_its_mount_point_…` in `tests/disks/held.rs`.
+
+## What a tester (model) found in the fix
+
+| | Cause | Fix and test |
+| --- | --- | --- |
+| A witness signed on a copy beneath the mount point if that folder was not writable | The check went by the folder that was there now | Every witness checks. The test of the copy has that step |
+| A key on a new volume inside a container's volume barred every start | [As for the state](a-scratch-volume-bars-every-start.md) | The same rule. `a_key_may_lie_on_a_new_volume_of_the_same_device_at_each_start` |
+| A folder that `/etc/fstab` binds onto itself barred a first start | Such a bind had ceased to count as a disk, and so passed for a bare mount point | Any mount will do there. `a_witness_starts_below_a_folder_that_the_system_binds_onto_itself` |

@@ -277,6 +277,10 @@ async fn a_copy_of_the_key_beneath_its_mount_point_keeps_no_note_from_the_true_d
 
     world.kill(0);
     is_refused(&mut world).await;
+    let (keys, flags) = (path(&world, "keys"), ["--bind", "--make-private", "-oro"]);
+    let read_only = Mount::at(&keys, &[&flags[..], &[keys.to_str().unwrap()]].concat());
+    is_refused(&mut world).await;
+    drop(read_only);
     let mounted = disk.mount(&world, "keys");
     world.start(0);
     world.recovers(0).await;
@@ -299,4 +303,29 @@ async fn a_witness_without_any_note_begins_no_log_beneath_a_mount_point_that_the
             hollowmere witness --key witness.key --until-stdin-closes </dev/null' 2>&1"#;
     let said = reopening::shell(&world, 0, script, &[]).unwrap_or_else(|it| it);
     assert!(said.contains(NOT_MOUNTED) && files_under(&path(&world, "data")).is_empty(), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_starts_below_a_folder_that_the_system_binds_onto_itself() {
+    let world = World::found(CITIZENS, 600, 0);
+    let script = r#"rm -rf .last-run.* data/log; echo "$(pwd -P)/data $(pwd -P)/data none bind" > fstab
+        unshare --mount sh -c 'mount --bind fstab /etc/fstab && mount --bind data data &&
+            hollowmere witness --key witness.key --until-stdin-closes </dev/null' 2>&1"#;
+    let said = reopening::shell(&world, 0, script, &[]).unwrap_or_else(|it| it);
+    assert!(!said.contains(NOT_MOUNTED), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_may_lie_on_a_new_volume_of_the_same_device_at_each_start() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    let (Some(first), Some(second)) = (Disk::new(), Disk::new()) else { return };
+    world.nodes[0].key = "keys/witness.key";
+    (1..4).for_each(|id| world.start(id));
+    for volume in [first, second] {
+        shell(&world, 0, &format!("cp -a witness.key {}", volume.folder.path().display()));
+        let _mounted = volume.mount(&world, "keys");
+        world.start(0);
+        world.recovers(0).await;
+        world.kill(0);
+    }
 }

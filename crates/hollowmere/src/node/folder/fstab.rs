@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use super::way::{above, disk_at, end_of};
+use super::way::{Way, above, end_of};
 
 pub const FILE: &str = "/etc/fstab";
 
@@ -16,7 +16,8 @@ pub fn bare_point_above(folder: &Path, list: &str) -> Option<PathBuf> {
     let named = std::path::absolute(folder).unwrap_or_default();
     let on_the_way =
         points.map(PathBuf::from).filter(|it| above.contains(it) || named.starts_with(it));
-    on_the_way.map(|it| end_of(&it)).find(|it| disk_at(it).is_none())
+    let is_bare = |point: &PathBuf| Way::to(point).at(point).is_none_or(|it| !it.is_mount_point);
+    on_the_way.map(|it| end_of(&it)).find(is_bare)
 }
 
 #[cfg(test)]

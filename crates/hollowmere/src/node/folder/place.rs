@@ -39,8 +39,7 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Mounts {
     /// The key's folder, or a follower's home. Its note counts before any other.
     own: PathBuf,
-    /// Whether a key's notes of its tick and its tag lie there.
-    has_key_notes: bool,
+    has_key: bool,
     /// Where the note also lies if `own` is read-only: the home and the state folder.
     spares: Vec<PathBuf>,
     log: PathBuf,
@@ -60,8 +59,8 @@ impl Mounts {
         let is_read_only = access(&own, Access::WRITE_OK).is_err();
         let spares = [config.home.join("."), state.clone()].into_iter().filter(|_| is_read_only);
         let archive = config.archive_folder().map(Path::to_owned);
-        let (spares, has_key_notes) = (spares.collect(), config.key.is_some() && !is_read_only);
-        Self { own, has_key_notes, spares, log, state, archive, unnoted: Points::new() }
+        let (spares, has_key) = (spares.collect(), config.key.is_some());
+        Self { own, has_key, spares, log, state, archive, unnoted: Points::new() }
     }
 
     fn note_folders(&self) -> impl DoubleEndedIterator<Item = &PathBuf> {
@@ -90,14 +89,15 @@ impl Mounts {
 
     /// The log's note tells of that disk, which a copy of the key beneath its mount point cannot.
     pub fn add_the_keys_disk(&mut self) {
-        if self.has_key_notes {
+        // A folder that takes no notes has none that could be left behind.
+        if self.has_key && self.spares.is_empty() {
             self.add(&self.own.clone(), Points::new());
         }
     }
 
     /// A witness that ran on such a copy would leave the true notes behind.
     pub fn check_the_keys_disk(&self) -> io::Result<()> {
-        if self.has_key_notes { self.check(&self.own) } else { Ok(()) }
+        if self.has_key { self.check(&self.own) } else { Ok(()) }
     }
 
     /// Whether the archive's own disk is noted there. An archive that hangs is taken to be, and bars no start.
@@ -282,8 +282,9 @@ impl Mounts {
             .map(|it| way.top_above(it))
             .is_some_and(|top| expected(&top.path).flatten().is_some_and(|disk| disk != top.disk));
         // A log or a key that was copied there is for the witness to judge, and a state can be fetched again.
-        if is_on_a_new_disk && (is_labelled || folder == self.state || folder == self.own)
-            || folder == self.state && mounted.is_some_and(|it| it.is_disk)
+        let may_lie_anywhere = folder == self.state || folder == self.own;
+        if is_on_a_new_disk && (is_labelled || may_lie_anywhere)
+            || may_lie_anywhere && mounted.is_some_and(|it| it.is_disk)
         {
             return Ok(());
         }
