@@ -6,6 +6,7 @@
 | Target | Runs in 7 minutes on a crowded core | Edges | Most memory | Found |
 | --- | --- | --- | --- | --- |
 | `modules` | 14,563 | 2,366 | 282 MB | nothing, and no input took 10 s |
+| the same for 2.5 minutes, under a limit on address space | 5,077 | | 324 MB | nothing |
 | `letters` | 677,228 | 292 | 29 MB | nothing |
 
 Those runs traced only the targets and the crates `sandbox` and `letters`, and had the bounds of `fuzz/run`: 60 s, 2 GB, and 64 MB in one allocation.

@@ -18,4 +18,4 @@ No note can bring the tick back, since every copy that the members had is destro
 That puts a second sync into every tick, and lets a hung key disk stop a witness. Writing each attestation's note at once, with nobody waiting, would compete with the tick's own record wherever key and log share a disk, and would still leave a gap.
 A bound that is noted ahead costs nothing, but would veto every reopening without logs, and so tell nothing. Such a reopening already needs `--risk-a-fork --even-without-cheats`, which names this very risk.
 
-**Test.** `a_tick_that_was_attested_and_never_saved_vetoes_an_earlier_base_after_a_reboot` in `crates/witness/src/driver/disks/tests/holes.rs`.
+**Test.** `a_tick_that_was_attested_and_never_saved_vetoes_an_earlier_base_after_a_reboot` in `crates/witness/src/driver/disks/tests/holes.rs`. It was seen failing with the judge ignoring the note. The fork itself was not played.

@@ -20,4 +20,5 @@ Under a mob, each of Hollowmere's 7,035 verbs, outcomes and sights needed 1 unit
 **What remains.** A door asks `may_join` on the thread that read the join, with that action's own 8 units, for the price of one message. A game whose `may_join` uses all of that, about 0.2 ms, lets one address keep such a thread busy. That was read, and not shown.
 The other calls outside a tick are bounded and asked by no stranger: `about`, `check` and `parse_verb`, and `hints` for actions that a lane has admitted.
 
-**Tests.** `crates/gateway/tests/words.rs`, whose first test replaces the expected failure. `a_loop_in_describe_costs_each_row_only_a_little_fuel` in the export.
+**Tests.** `crates/gateway/tests/words.rs`, whose first test replaces the expected failure. `a_loop_in_describe_costs_each_row_only_a_little_fuel` in the export. All three were seen failing: with describing in place and unpaid, and with 256 units for each row.
+With the testers' script the player now waited 0.18 s at most while the reader got 868 scenes in 15 s, and 0.07 s beside the loop (one run each, on a crowded machine).

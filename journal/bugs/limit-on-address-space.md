@@ -14,8 +14,8 @@
 | Reserve a module's 256 MiB | Both memories get that, so 50 threads would still need 25 GiB for each module. |
 | Refuse every limit | That stops nodes that run well, and no limit was known to be enough. |
 
-**Cost.** None without a limit. With one, a module runs more slowly, by an amount that was not measured. There are now two kinds of compiled code. They trap alike by WebAssembly's specification, and fuel is counted by our own added code.
+**Cost.** None without a limit. With one, a module runs more slowly. A test that compiles the stock module and settles a full tick of trades, natively too, took 4.6 and 4.2 s of processor time against 3.6 and 4.0 s, on a crowded machine. There are now two kinds of compiled code. They trap alike by WebAssembly's specification, and fuel is counted by our own added code.
 
 **What remains.** The limit is read once, so one that is put on a running process is not seen. A kernel with only 512 GiB of address space has room for 60 instances. Setting any limit there gives the small ones.
 
-**Test.** `modules_run_alike_under_a_limit_on_address_space` in `crates/sandbox/tests/modules/hostile.rs` runs the hostile and the random modules again under 16 GiB, and 32 threads at once. It replaces the expected failure, which set no limit.
+**Test.** `modules_run_alike_under_a_limit_on_address_space` in `crates/sandbox/tests/modules/hostile.rs` runs the hostile and the random modules again under 16 GiB, and 32 threads at once. It replaces the expected failure, which set no limit. It was seen failing with the limit ignored. The tester's script now shows no exit.

@@ -10,4 +10,4 @@
 
 **Cost.** A tab that wakes to a backlog of over 2,048 frames may connect again. It first reads those, so it goes on from the last tick among them.
 
-**Tests.** "a gateway's flood of tiny frames does not queue up without bound" in `web/test/relay-frame.test.ts` was the expected failure.
+**Tests.** "a gateway's flood of tiny frames does not queue up without bound" in `web/test/relay-frame.test.ts` was the expected failure. In Chromium, "a gateway's flood of tiny frames does not keep the page from another" in `web/test/hosts.test.ts` sends 200,000 a second. With the earlier page it had not joined after 90 s, and now the whole test took 18 s.

@@ -19,4 +19,5 @@ Another file system in that place passes, so a key on a tmpfs or restored to a n
 
 **What remains.** A log that was restored from before the key got its own disk has no note of that disk.
 
-**Tests.** `a_copy_of_the_key_gets_the_notes_too_…` in `node/key_note.rs`, `a_first_signature_changes_the_seal_…` in `node/mark.rs`, and on real processes `a_copy_of_the_key_beneath_its_mount_point_…` in `tests/disks/held.rs`.
+**Tests.** `a_copy_of_the_key_gets_the_notes_too_…` in `node/key_note.rs`, `a_first_signature_changes_the_seal_…` in `node/mark.rs`, and on real processes `a_copy_of_the_key_beneath_its_mount_point_…` in `tests/disks/held.rs`. The first two were seen failing with no folder taken up, and the third with the earlier program, which does not get as far as the start on the copy.
+No committed test has a disk that fails. By hand, an ext4 was shut down, detached and mounted again as a new device. The earlier program left the note at 54 in tick 77. This one had 53 in tick 53, and no lag. The fork by a false vouch was not played again.

@@ -24,7 +24,7 @@ The tests are in `held.rs`, and that of `holders` in `seats.rs`. Each fails with
 ## Where no note can exist
 
 If the log and the state share a disk that is away, and no other folder takes writes or it is the first start after 6df7ebea, the witness has no note. It now reads `/etc/fstab` then, and begins no log beneath a bare mount point that is listed there.
-The cost is that the line of a disk that is lost for good must be taken out first. `a_witness_without_any_note_begins_no_log_…` in `held.rs` shows it.
+The cost is that the line of a disk that is lost for good must be taken out first. `a_witness_without_any_note_begins_no_log_…` in `held.rs` was seen failing with the earlier program.
 
 ## What nothing on the machine can show
 
