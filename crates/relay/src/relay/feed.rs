@@ -4,8 +4,8 @@ use super::Relay;
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_gateway::{
-    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, OwnPast,
-    Refusals, Sender, Summary, Ticks, Upstream, news_of,
+    Changes, Delivered, Feed, Following, Interest, LaneLoad, Lookup, LookupAnswer, NewestFullness,
+    OwnPast, Refusals, Searched, Sender, Summary, Ticks, Upstream, news_of,
 };
 use hollowmere_protocol::{Action, EntityId, Founding, Hash, Tick, api::Reason};
 use std::{sync::Arc, time::Duration};
@@ -48,9 +48,17 @@ impl Feed for RelayFeed {
         self.0.clock.now() - heard_at
     }
 
+    fn lag(&self) -> Duration {
+        self.0.lag()
+    }
+
     fn lane_load(&self) -> LaneLoad {
         let load = self.0.standing.borrow().pulse.as_ref().map(|pulse| pulse.lane_load);
         load.map(|(own, median)| LaneLoad { own, median }).unwrap_or_default()
+    }
+
+    fn fullness(&self) -> NewestFullness {
+        self.0.fullness.clone()
     }
 
     /// A slow relay sheds its own load. It does not ask the world for a lower cap, or any crowd could.
@@ -102,6 +110,15 @@ impl Upstream for Relay {
         Box::pin(self.read_past(tick, citizen, sender))
     }
 
+    fn search_past<'a>(
+        &'a self,
+        tick: Tick,
+        citizen: EntityId,
+        sender: &'a Sender,
+    ) -> BoxFuture<'a, Searched> {
+        Box::pin(self.search_past(tick, citizen, sender))
+    }
+
     fn look_up<'a>(
         &'a self,
         lookup: Lookup,
@@ -116,7 +133,7 @@ impl Upstream for Relay {
 
     /// The witness's own, unless the relay is what keeps players waiting.
     fn summary(&self) -> Summary {
-        let is_current = self.held().current_tick().is_some();
+        let is_current = self.is_current();
         let standing = self.standing.borrow();
         match &standing.pulse {
             Some(pulse) if is_current || pulse.newest.is_none() => pulse.summary.clone(),

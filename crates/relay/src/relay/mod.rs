@@ -4,13 +4,14 @@
 //! | --- | --- |
 //! | [`ticks`] | loads the scenes, and then takes tick after tick |
 //! | [`standing`] | asks how the witness is doing, and so knows whether the relay is current |
-//! | [`followed`] | which entities the next tick is asked for |
+//! | [`followed`], [`bases`] | which entities the next tick is asked for, and which it builds on |
 //! | [`fetches`] | gets entities and pages that a tick came without |
 //! | [`recalls`] | gets receipts in ticks that the relay does not hold |
 //! | [`actions`], [`lookups`] | take players' actions and questions to the witness |
 //! | [`rooms`] | bounds what those questions take of the link |
 
 mod actions;
+mod bases;
 mod evidence;
 mod feed;
 mod fetches;
@@ -35,7 +36,7 @@ use crate::{
 use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hollowmere_gateway::{Clock, Lookup, LookupAnswer};
+use hollowmere_gateway::{Clock, Lookup, LookupAnswer, NewestFullness};
 use hollowmere_host::{time::Instant, watch};
 use hollowmere_protocol::{Epoch, Founding, Handover, decode, encode};
 use parking_lot::Mutex;
@@ -79,6 +80,7 @@ pub struct Relay {
     actions: Queue<actions::Offer>,
     recalls: recalls::Recalls,
     rooms: rooms::Rooms,
+    fullness: NewestFullness,
     gateways: Mutex<Vec<String>>,
     counters: Mutex<Counters>,
 }
@@ -105,6 +107,7 @@ impl Relay {
             actions: Queue::new(actions::WAITING_MAX),
             recalls: recalls::Recalls::default(),
             rooms: rooms::Rooms::new(),
+            fullness: NewestFullness::default(),
             gateways: Mutex::default(),
             counters: Mutex::default(),
         })
@@ -118,6 +121,7 @@ impl Relay {
             self.serve_confirms(),
             self.serve_fetches(),
             self.forward_actions(),
+            self.fetch_fullness(),
             self.serve_recalls(),
             self.rooms.give_turns(&*self.clock),
             self.learn_gateways(),
