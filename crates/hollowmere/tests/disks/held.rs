@@ -318,12 +318,12 @@ async fn a_witness_starts_below_a_folder_that_the_system_binds_onto_itself() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_may_lie_on_a_new_volume_of_the_same_device_at_each_start() {
     let mut world = World::found(CITIZENS, 600, 0);
-    let (Some(first), Some(second)) = (Disk::new(), Disk::new()) else { return };
     world.nodes[0].key = "keys/witness.key";
     (1..4).for_each(|id| world.start(id));
-    for volume in [first, second] {
-        shell(&world, 0, &format!("cp -a witness.key {}", volume.folder.path().display()));
-        let _mounted = volume.mount(&world, "keys");
+    for volume in &[(); 2].map(|()| tempfile::tempdir().unwrap()) {
+        let volume = volume.path().to_str().unwrap();
+        shell(&world, 0, &format!("cp -a witness.key {volume}"));
+        let Some(_mounted) = Mount::at(&path(&world, "keys"), &["--bind", volume]) else { return };
         world.start(0);
         world.recovers(0).await;
         world.kill(0);
