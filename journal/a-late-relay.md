@@ -16,6 +16,8 @@ Simulated, with 4 witnesses, a relay each, 120 players and 40 spectators. The si
 | | now | 0 | 382 | 77% | 2,144 |
 
 The last two columns are of the 10 s around the stop, and of the last 14 s of the slow feed.
+With the 4,800 players of `relay-pause`, the simulated stop moved all of them before and 13 now, and 35% and 52% of the actions around it were in time.
+338 seeds with relays and up to 10 witnesses passed, from 2000000000000100 on. Five had the known late ticks on slow links.
 
 [`relay-pause`](../bench/workloads/relay-pause.toml) ran with real packets on a machine with three to five times as many busy threads as cores. Both programs were late from the first second, with 0.1% and 2.5% in time at the end, and both broke the limit on fates. Relays got a fifth of a core, so those runs say nothing about the fix.
 The second did show that a witness's call waits at the relay's public port.
