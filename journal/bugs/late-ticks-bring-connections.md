@@ -9,7 +9,7 @@
 **Fix,** in all three clients.
 
 - Every connection that asks for ticks keeps one *pace*: a few at once, then one after 1.1 s, and then one in 2.2 s. While the own witness talks and only the tick is overdue, one is free. `not_ready` counts twice, and is a sign of an overload.
-- Once three witnesses have no newer tick, a rival that answers is kept for 4 s, and then 8 and 12.
+- Once three witnesses have no newer tick, a rival that answers is kept until the tick is 6 s late.
 - First rivals are spread towards the end of their second, since slightly late ticks are the common ones.
 - A search after a departure is paid from the budget.
 
@@ -24,7 +24,7 @@ The 612 are the dead witnesses' own players, and their tries at other dead ones.
 
 **Tests.** The four in `crates/gateway/tests/storms.rs`, each seen failing with the client of 119c0249.
 
-**What failed.** Holding every second rival for 4 s told players behind four relays of one witness too late of a halt, so opinions count by seat. Counting `not_ready` twice at a login made one that met four in a row report a halt. A spread of √(1000 × `luck`) made an action at a stale witness wait 3.3 s.
+**What failed.** Holding every second rival for 4 s told players behind four relays of one witness too late of a halt, so opinions count by seat. Holding them for 4, 8 and 12 s kept a player on the small side of a split until it skipped ticks, in `twins_on_both_sides_of_a_split_make_no_fork`. Counting `not_ready` twice at a login made one that met four in a row report a halt. A spread of √(1000 × `luck`) made an action at a stale witness wait 3.3 s.
 
 **Cost.** A player leaves a stale witness 130 ms later on average, and no later at worst. Three stale or dead witnesses in a row cost 1 to 3 s more. A far player whose near witness died needs 6 s for each probe.
 

@@ -541,11 +541,11 @@ class Links:
     def _held_until(self, rival: Link) -> int:
         """A witness that does not even answer is soon replaced, unless the own link has fallen silent too."""
         is_mute = not self.own or self.own.heard_at >= rival.heard_at + SILENCE_MS
-        # One that answers is kept longer once three witnesses agree that the world is late.
-        quick_tries = 1 if not self.own else 0 if rival.greeting_ms is not None and len(self._stalled) > 2 else 3
-        doublings = clamp(self._tries + max(self._budget.level(DOUBTS_FREE), 0) - quick_tries, 0, 4)
+        doublings = clamp(self._tries + max(self._budget.level(DOUBTS_FREE), 0) - (3 if self.own else 1), 0, 4)
         hold_ms = min(TRIAL_MS << doublings, TRIAL_MS_MAX if is_mute else HOLD_MS_MAX)
-        return max(rival.verdict_at, rival.trial_at + hold_ms)
+        # If three witnesses agree that the tick is late, one that answers is kept until that is a halt.
+        is_agreed = rival.greeting_ms is not None and len(self._stalled) > 2
+        return max(rival.verdict_at, rival.trial_at + hold_ms, self._due_at + HALT_MS if is_agreed else LONG_AGO)
 
     def _trial_ms(self) -> int:
         """A slow line needs longer for any witness. A probe's greeting alone would leave out the handshakes."""

@@ -261,11 +261,9 @@ class Sender:
         for it in self._waiting:
             if it.misses > 1:
                 it.take_back()
-        # Whether a door that says `busy` is shut is for `Busy` to judge.
+        # In a full world every door is late, and `Busy` judges it.
         if self.busy.is_full:
             return None
-        if self.busy.is_recent(now):
-            return "slow"
         if blame == "swallowing" and not self._is_refused(now):
             return blame
         return "slow" if self._barren_ticks < LULL_TICKS else "blocking"

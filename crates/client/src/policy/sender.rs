@@ -379,9 +379,8 @@ impl Sender {
         // These are sent again, even if the client cannot move.
         self.waiting.iter_mut().filter(|it| it.misses > 1).for_each(Waiting::take_back);
         match blame {
-            // Whether a door that says `busy` is shut is for [`Busy`] to judge.
+            // In a full world every door is late, and [`Busy`] judges it.
             _ if self.busy.is_full() => None,
-            _ if self.busy.is_recent(now) => Some(Blame::Slow),
             Blame::Swallowing if !self.is_refused(now) => Some(blame),
             _ if self.barren_ticks >= LULL_TICKS => Some(Blame::Blocking),
             _ => Some(Blame::Slow),

@@ -578,11 +578,12 @@ export class Links {
   /** A witness that does not even answer is soon replaced, unless the own link has fallen silent too. */
   #heldUntil(rival: Link): number {
     const isMute = !this.own || this.own.heardAt >= rival.heardAt + SILENCE_MS;
-    // One that answers is kept longer once three witnesses agree that the world is late.
-    const quickTries = !this.own ? 1 : rival.greetingMs !== null && this.opinionsAmong(this.stalled) > 2 ? 0 : 3;
-    const doublings = clamp(this.#tries + Math.max(this.#budget.level(DOUBTS_FREE), 0) - quickTries, 0, 4);
+    const doublings = clamp(this.#tries + Math.max(this.#budget.level(DOUBTS_FREE), 0) - (this.own ? 3 : 1), 0, 4);
+    // If three witnesses agree that the tick is late, one that answers is kept until that is a halt.
+    const isAgreed = rival.greetingMs !== null && this.opinionsAmong(this.stalled) > 2;
     return Math.max(
       rival.verdictAt,
+      isAgreed ? this.#dueAt + HALT_MS : LONG_AGO,
       rival.trialAt + Math.min(TRIAL_MS << doublings, isMute ? TRIAL_MS_MAX : HOLD_MS_MAX),
     );
   }

@@ -270,9 +270,8 @@ export class Sender {
     if (!blame && !isFailing) return null;
     // These are sent again, even if we cannot move.
     for (const it of this.#waiting) if (it.misses > 1) it.takeBack();
-    // Whether a door that says `busy` is shut is for `Busy` to judge.
+    // In a full world every door is late, and `Busy` judges it.
     if (this.busy.isFull) return null;
-    if (this.busy.isRecent(now)) return "slow";
     if (blame === "swallowing" && !this.#isRefused(now)) return blame;
     return this.#barrenTicks < LULL_TICKS ? "slow" : "blocking";
   }

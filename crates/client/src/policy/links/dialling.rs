@@ -151,19 +151,17 @@ impl Links {
     }
 
     /// A witness that does not even answer is soon replaced, unless the own link has fallen silent too. Then all may be
-    /// paused or overloaded, and each new connection would only join their backlog. One that answers is kept longer
-    /// once three witnesses agree that the world is late.
+    /// paused or overloaded, and each new connection would only join their backlog. If three witnesses agree that the
+    /// tick is late, one that answers is kept until that is a halt.
     fn held_until(&self, rival: &Link) -> Ms {
         let is_mute = self.own().is_none_or(|own| own.heard_at >= rival.heard_at + SILENCE_MS);
-        let quick_tries = match self.own() {
-            None => 1,
-            Some(_) if rival.greeting_ms.is_some() && self.opinions_among(&self.stalled) > 2 => 0,
-            Some(_) => 3,
-        };
+        let quick_tries = if self.own().is_some() { 3 } else { 1 };
         let doublings =
             (self.tries + self.budget.level(DOUBTS_FREE).max(0) - quick_tries).clamp(0, 4);
         let hold_ms = (TRIAL_MS << doublings).min(if is_mute { TRIAL_MS_MAX } else { HOLD_MS_MAX });
-        rival.verdict_at().max(rival.trial_at + hold_ms)
+        let is_agreed = rival.greeting_ms.is_some() && self.opinions_among(&self.stalled) > 2;
+        let halted_at = if is_agreed { self.due_at + HALT_MS } else { LONG_AGO };
+        rival.verdict_at().max(rival.trial_at + hold_ms).max(halted_at)
     }
 
     /// A slow line needs longer for any witness. A probe's greeting alone would leave out the handshakes.
