@@ -75,3 +75,14 @@ fn far_players_who_were_all_turned_away_do_not_all_search_again_once_they_are_ba
     assert!(town.people.iter().all(|person| person.client.gateway().is_some()));
     assert!(town.connects <= 64 * 4, "{} connections", town.connects);
 }
+
+/// Known issue: see `journal/bugs/late-ticks-bring-connections.md`, "What remains".
+#[test]
+#[should_panic(expected = "connections in a second")]
+fn a_tick_that_is_three_seconds_late_brings_no_connection_for_half_of_the_players_in_a_second() {
+    let mut town = Town::new(7, 140, 1);
+    town.run(3500);
+    town.halted_until = 3600 + 3000;
+    let most = busiest_second(&mut town, 5000);
+    assert!(most <= 140 / 2, "{most} connections in a second");
+}
