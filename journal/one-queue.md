@@ -3,7 +3,7 @@
 **Decision.** One rule answers late ticks. It sets the cap to the rate at which ticks get through, lets a queue of 240 ms stand, and lets go within about five ticks once that queue has gone.
 Busy cores only foretell a limit, and leave room for the lanes' reserves. The brake has 19 constants where it had 24, and no format changed.
 **Reason.** A fallen cap needed 20 s to double, and two rules took their own refusals for a shortage.
-**Cost.** On one core the median tick of a rush takes about 80 ms longer. **Still missed:** `box-peak` does not certify all of its load.
+**Cost.** On one core the median tick of a rush takes about 90 ms longer. **Still missed:** `box-peak` does not certify all of its load.
 
 ## Why a queue must stand
 
