@@ -121,10 +121,21 @@ pub async fn talk_at(world: &World, id: usize) -> Talker {
 /// Kills witnesses 3 and 2, with an action in the last tick. Witness 0 has every tick that any key has noted.
 pub async fn halt(world: &mut World) -> LastTick {
     world.kill(3);
-    let talker = talk_at(world, 0).await;
-    world.kill(2);
-    is_advised(world, 0, "wait until 3 witnesses reach each other").await;
-    talker.stop()
+    loop {
+        let talker = talk_at(world, 0).await;
+        world.kill(2);
+        is_advised(world, 0, "wait until 3 witnesses reach each other").await;
+        let (last, nodes) = (talker.stop(), &world.nodes);
+        let both =
+            async || Some([nodes[0].report().await?.status, nodes[1].report().await?.status]);
+        let [first, second] = until("their status", both).await;
+        // A tick that was attested and not certified is noted too, and a reopening would need a waiver for it.
+        if first.attested.max(second.attested) <= first.saved {
+            return last;
+        }
+        world.start(2);
+        world.recovers(2).await;
+    }
 }
 
 /// All four have their logs, and reopen the world all the same.
