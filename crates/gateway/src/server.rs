@@ -6,6 +6,7 @@ use crate::{
     behind::Behind,
     certificates::{self, Certificates},
     clock::{MachineClock, now},
+    cookies::WithoutCookies,
     doorkeeper::Doorkeeper,
     http,
     limits::{OLD_TICKS_PER_ADDRESS_PER_S, PATIENCE},
@@ -94,6 +95,8 @@ pub struct Gateway {
     pub(crate) follower_bytes: Shaper,
     pub(crate) old_ticks: Shaper,
     pub(crate) old_certificates: Shaper,
+    /// In units of fuel.
+    pub(crate) words: Shaper,
     pub(crate) certificates: Certificates,
     pub(crate) named: SharedProofs,
     pub(crate) turns: Turns,
@@ -148,6 +151,7 @@ impl Gateway {
                 bounds.follower_bytes_per_s,
                 bounds.follower_bytes_per_address_per_s,
             ),
+            words: Shaper::new(limits.word_units_per_s(), limits.word_units_per_s() / 2),
             certificates: Certificates::default(),
             named: SharedProofs::default(),
             turns: Turns::default(),
@@ -292,8 +296,8 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn shapers(&self) -> [&Shaper; 4] {
-        [&self.messages, &self.follower_bytes, &self.old_ticks, &self.old_certificates]
+    pub(crate) fn shapers(&self) -> [&Shaper; 5] {
+        [&self.messages, &self.follower_bytes, &self.old_ticks, &self.old_certificates, &self.words]
     }
 
     /// Called with each round.
@@ -366,6 +370,7 @@ impl Gateway {
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(16 << 10);
         // A request runs to its end although its sender has hung up, and so is paid for.
         http.half_close(true);
+        let socket = WithoutCookies::new(socket, (self.clone(), visitor.clone()));
         let mut connection = http.serve_connection(TokioIo::new(socket), service).with_upgrades();
         tokio::select! {
             biased;
@@ -373,7 +378,7 @@ impl Gateway {
             _ = &mut connection => {}
             () = visitor.displaced() => {
                 if let Some(parts) = connection.into_parts() {
-                    self.say_busy(parts.io.inner());
+                    self.say_busy(&parts.io.inner().socket);
                 }
             }
         }

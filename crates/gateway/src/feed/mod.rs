@@ -7,7 +7,7 @@ mod state;
 
 pub use state::{StateFeed, news_of};
 
-use crate::{Delivered, LaneLoad, Sender};
+use crate::{Delivered, LaneLoad, NewestFullness, Sender};
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use hollowmere_protocol::{
@@ -42,7 +42,14 @@ pub trait Feed: Send + Sync {
         Duration::ZERO
     }
 
+    /// For how long a relay may have lacked a tick that its witness has. Its gateway lets in no more than keeps this short.
+    fn lag(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn lane_load(&self) -> LaneLoad;
+
+    fn fullness(&self) -> NewestFullness;
 
     /// Called as soon as a tick's round has ended.
     fn delivered(&self, delivered: Delivered);
@@ -89,7 +96,7 @@ pub trait Ticks: Send + Sync {
 
     fn newest_tick(&self) -> Option<Tick>;
 
-    /// The same, but `None` while the node knows that it is behind.
+    /// The same, but `None` while the node is too far behind to serve streams.
     fn current_tick(&self) -> Option<Tick>;
 }
 

@@ -7,8 +7,8 @@ use super::{
 use bytes::Bytes;
 use futures::future::{BoxFuture, join, ready};
 use hollowmere_gateway::{
-    Config, Delivered, Gateway, LaneLoad, Limits, LinkServer, NextSeal, Origin, Recent, Serving,
-    Source, Status, TickReceipts, Upcoming,
+    Config, Delivered, Gateway, LaneLoad, Limits, LinkServer, NewestFullness, NextSeal, Origin,
+    Recent, Serving, Source, Status, TickReceipts, Upcoming,
 };
 use hollowmere_host::watch;
 use hollowmere_network::{
@@ -40,7 +40,7 @@ static SIGNED: LazyLock<[Action; 2]> = LazyLock::new(|| {
 });
 
 /// Echoes each request, since other targets feed those to a witness.
-struct Echo(watch::Sender<Arc<Recent>>);
+pub struct Echo(pub watch::Sender<Arc<Recent>>);
 
 impl Source for Echo {
     fn founding(&self) -> &Arc<Founding> {
@@ -79,6 +79,10 @@ impl Source for Echo {
         LaneLoad::default()
     }
 
+    fn fullness(&self) -> NewestFullness {
+        NewestFullness::default()
+    }
+
     fn delivered(&self, _: Delivered) {}
 
     fn room(&self) -> usize {
@@ -91,8 +95,19 @@ impl Source for Echo {
         Ok(())
     }
 
-    fn past(&self, _: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
-        Box::pin(ready(None))
+    fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        let past = self.0.borrow().get(tick).and_then(|saved| {
+            let receipts = saved.executed.as_ref()?.receipts.clone();
+            Some(
+                TickReceipts {
+                    certified: saved.certified.clone(),
+                    receipts,
+                    verbs: Default::default(),
+                }
+                .into(),
+            )
+        });
+        Box::pin(ready(past))
     }
 
     fn status(&self) -> Status {

@@ -14,10 +14,13 @@ mod game;
 mod hashes;
 mod honest;
 mod lean;
+mod letters;
 mod links;
+mod modules;
 mod named;
 mod pieces;
 mod players;
+mod relay;
 mod script;
 mod seats;
 mod storage;
@@ -30,6 +33,8 @@ const TARGETS: &[(&str, Target)] = &[
     ("values", game::values),
     ("ticks", game::ticks),
     ("founding", game::founding),
+    ("modules", modules::modules),
+    ("letters", letters::letters),
     ("gateway", players::gateway),
     ("client", players::client),
     ("lean", lean::lean),
@@ -48,6 +53,7 @@ const TARGETS: &[(&str, Target)] = &[
     ("pieces", pieces::pieces),
     ("links", links::links),
     ("followers", followers::followers),
+    ("relay", relay::relay),
     ("seats", seats::seats),
     ("handovers", seats::handovers),
     ("ballots", seats::ballots),
