@@ -28,8 +28,10 @@ In the simulator, one run each, against 119c0249. The new side had the proof, an
 
 On pretend clocks, a door that refuses half of all copies made 144 actions of its ten players expire. Now none does, and the longest wait is 1.8 s.
 
-**The moves that remain** come as an overload begins. An action that waits at a full door misses two ticks before any refusal, so its player leaves. That player is then wary, and leaves the next door at its first `busy`. Asking for a proof on arrival would save the second move, and was not tried.
+**The moves that remain** come as an overload begins. An action that waits at a full door misses two ticks before any refusal, so its player leaves. In these runs that player was then wary, and left the next door at its first `busy`. A wary client now asks for a proof on arrival.
 The first trial, with a flag in place of signatures, had 0 to 1 moves: its clients knew at once, and without asking.
+
+**A stall's backlog is sent in spite of a proof.** At first it was not. The few full ticks after a pause then held actions until they expired, and all proofs lapsed in one tick, whose resent actions filled the doors without a proof. `no_seed_of_a_pause_…` found that with 4 of its 300 seeds.
 
 ## Costs
 

@@ -87,8 +87,11 @@ class Policy:
         has_joined, links.has_joined = links.has_joined, False
         if has_joined:
             sender.handle_move(links.left_for == "far")
+        # A wary client leaves at the first `busy`, so it needs the proof before that.
+        is_wary = has_joined and sender.is_wary and links.left_for != "far"
         # Not right after an answer, or a cheat could keep the client checking old proofs.
-        if (is_news or event.type == "refused") and (after := sender.busy.wanted_after(now)) is not None:
+        is_due = (is_news or event.type == "refused") and sender.busy.is_recent(now)
+        if (is_wary or is_due) and (after := sender.busy.wanted_after()) is not None:
             links.ask_full(after)
         if (has_joined or is_news) and links.own and not links.is_moving(now):
             for action in sender.release(links.newest, now):

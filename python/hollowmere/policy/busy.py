@@ -43,10 +43,10 @@ class Busy:
     def is_full(self) -> bool:
         return self._newest < self._proved + MEMORY_TICKS
 
-    def wanted_after(self, now: int) -> int | None:
-        """The tick after which a proof is wanted, if one is."""
+    def wanted_after(self) -> int | None:
+        """The tick after which a proof would be news, unless the last one is recent enough."""
         after = max(self._newest - RENEWAL_TICKS, 0)
-        return after if self.is_recent(now) and self._proved <= after else None
+        return after if self._proved <= after else None
 
     def handle_news(self, tick: int) -> None:
         self._newest = tick

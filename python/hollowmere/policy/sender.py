@@ -271,7 +271,8 @@ class Sender:
     def _may_go(self, now: int) -> list[Waiting]:
         """The held actions that need not wait for room. While the world is proved full, those are the fresh ones."""
         held = [it for it in self._waiting if it.is_held(now)]
-        if not self.busy.is_full:
+        # The backlog of a stall fills a few ticks, and is gone once it has been sent.
+        if not self.busy.is_full or self._is_clearing(now):
             return held
         return [it for it in held if it.is_urgent or self._is_tried(it, now) or now < it.fresh_until]
 

@@ -53,10 +53,10 @@ impl Busy {
         self.newest < self.proved + MEMORY_TICKS
     }
 
-    /// The tick after which a proof is wanted, if one is.
-    pub fn wanted_after(&self, now: Ms) -> Option<i64> {
+    /// The tick after which a proof would be news, unless the last one is recent enough.
+    pub fn wanted_after(&self) -> Option<i64> {
         let after = (self.newest - RENEWAL_TICKS).max(0);
-        (self.is_recent(now) && self.proved <= after).then_some(after)
+        (self.proved <= after).then_some(after)
     }
 
     pub fn handle_news(&mut self, tick: i64) {

@@ -235,9 +235,12 @@ impl Policy {
         if has_joined {
             sender.handle_move(links.left_for == Why::Far);
         }
+        // A wary client leaves at the first `busy`, so it needs the proof before that.
+        let is_wary = has_joined && sender.is_wary() && links.left_for != Why::Far;
         // Not right after an answer, or a cheat could keep the client checking old proofs.
-        if (is_news || matches!(input, Input::Refused { .. }))
-            && let Some(after) = sender.busy.wanted_after(now)
+        let is_due = is_news || matches!(input, Input::Refused { .. });
+        if (is_wary || (is_due && sender.busy.is_recent(now)))
+            && let Some(after) = sender.busy.wanted_after()
         {
             links.ask_full(after);
         }

@@ -225,7 +225,8 @@ impl Sender {
 
     /// Tells the held actions that may be sent now from those that must wait for room.
     fn may_go(&self, now: Ms) -> impl Fn(&Waiting) -> bool + use<> {
-        let (newest, has_room) = (self.newest, !self.busy.is_full());
+        // The backlog of a stall fills a few ticks, and is gone once it has been sent.
+        let (newest, has_room) = (self.newest, !self.busy.is_full() || self.is_clearing(now));
         move |it| {
             let is_tried = it.action == newest && now >= it.last_call_at;
             it.is_held(now) && (has_room || it.is_urgent || is_tried || now < it.fresh_until)

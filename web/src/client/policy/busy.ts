@@ -41,10 +41,10 @@ export class Busy {
     return this.#newest < this.#proved + MEMORY_TICKS;
   }
 
-  /** The tick after which a proof is wanted, if one is. */
-  wantedAfter(now: number): number | null {
+  /** The tick after which a proof would be news, unless the last one is recent enough. */
+  get wantedAfter(): number | null {
     const after = Math.max(this.#newest - RENEWAL_TICKS, 0);
-    return this.isRecent(now) && this.#proved <= after ? after : null;
+    return this.#proved <= after ? after : null;
   }
 
   handleNews(tick: number): void {

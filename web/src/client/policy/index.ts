@@ -47,8 +47,11 @@ export class Policy {
     const { hasJoined } = links;
     links.hasJoined = false;
     if (hasJoined) sender.handleMove(links.leftFor === "far");
+    // When wary we leave at the first `busy`, so we need the proof before that.
+    const isWary = hasJoined && sender.isWary && links.leftFor !== "far";
     // Not right after an answer, or a cheat could keep us checking old proofs.
-    const after = isNews || input.type === "refused" ? sender.busy.wantedAfter(now) : null;
+    const isDue = (isNews || input.type === "refused") && sender.busy.isRecent(now);
+    const after = isWary || isDue ? sender.busy.wantedAfter : null;
     if (after !== null) links.askFull(after);
     if ((hasJoined || isNews) && links.own && !links.isMoving(now))
       for (const action of sender.release(links.newest, now)) links.submit(action);

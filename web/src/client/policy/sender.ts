@@ -156,7 +156,8 @@ export class Sender {
   /** The held actions that need not wait for room. While the world is proved full, those are the fresh ones. */
   #mayGo(now: number): Waiting[] {
     const held = this.#waiting.filter((it) => it.isHeld(now));
-    if (!this.busy.isFull) return held;
+    // The backlog of a stall fills a few ticks, and is gone once it has been sent.
+    if (!this.busy.isFull || this.#isClearing(now)) return held;
     const isTried = (it: Waiting) => it.action === this.#newest && now >= it.lastCallAt;
     return held.filter((it) => it.isUrgent || isTried(it) || now < it.freshUntil);
   }
