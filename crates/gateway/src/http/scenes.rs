@@ -5,7 +5,12 @@ use super::{
     Problem, json, json_response,
     words::{Words, aside},
 };
-use crate::{Gateway, limits::REQUEST_MESSAGES, occupancy::Visitor, turns::Turns};
+use crate::{
+    Gateway,
+    limits::REQUEST_MESSAGES,
+    occupancy::Visitor,
+    turns::{Turn, Turns},
+};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -30,7 +35,12 @@ pub(crate) struct WrittenScenes {
 }
 
 impl WrittenScenes {
-    fn get(&self, view: View, write: BoxFuture<'static, Result<Bytes, Reason>>) -> Writing {
+    /// Others join the writing, so it has had its turn already, and it ends even if all of them hang up.
+    fn get(
+        &self,
+        view: View,
+        write: impl Future<Output = Result<Bytes, Reason>> + Send + 'static,
+    ) -> Writing {
         let mut kept = self.kept.lock();
         if let Some((_, writing)) = kept.iter().find(|(other, _)| *other == view) {
             return writing.clone();
@@ -38,7 +48,8 @@ impl WrittenScenes {
         if kept.len() == KEPT_MAX {
             kept.pop_front();
         }
-        let writing = write.shared();
+        let writing = tokio::spawn(write).map(|written| written.map_err(|_| Reason::NotReady)?);
+        let writing = writing.boxed().shared();
         kept.push_back((view, writing.clone()));
         writing
     }
@@ -53,22 +64,23 @@ pub(super) async fn scene_for(
     // Nothing is held during the wait.
     let length = gateway.newest().await?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
     gateway.messages.pay(visitor, (length / BYTES_PER_REQUEST) as u64 * REQUEST_MESSAGES).await;
-    let writing = write(gateway.clone(), visitor.clone(), area, viewer);
+    let turn = gateway.written_scenes.turns.take(visitor.sender.origin).await;
+    let writing = write(gateway.clone(), visitor.clone(), turn, area, viewer);
     if length < BYTES_PER_REQUEST {
         return Ok(json_response(writing.await?));
     }
     let view = (gateway.newest_held()?.certified.tick(), area, viewer);
-    Ok(json_response(gateway.written_scenes.get(view, writing.boxed()).await?))
+    Ok(json_response(gateway.written_scenes.get(view, writing).await?))
 }
 
 /// Takes the newest tick only in its turn, so that no request keeps an old world alive while it waits.
 async fn write(
     gateway: Arc<Gateway>,
     visitor: Visitor,
+    _turn: Turn,
     area: Area,
     viewer: EntityId,
 ) -> Result<Bytes, Reason> {
-    let _turn = gateway.written_scenes.turns.take(visitor.sender.origin).await;
     let saved = gateway.newest_held()?;
     let read = move || {
         let scene = saved.world.scene(area);
