@@ -228,6 +228,9 @@ class Sender:
         self._spent = min(max(0, self._spent - ALLOWANCE_PER_TICK) + receipts, ALLOWANCE_BURST)
         alive, has_missed = [it for it in self._waiting if it.is_alive(now)], False
         for it in alive:
+            # What the client itself holds back for a proof counts against no door.
+            if self.busy.is_full and it.sent_at is None:
+                it.misses, it.is_overdue = 0, False
             it.is_delayed |= age_ms >= 2 * self._tick_ms
             if counts and it.sent_at is not None and it.sent_at <= missed_before:
                 it.misses, it.is_overdue, has_missed = it.misses + 1, True, True

@@ -338,6 +338,10 @@ impl Sender {
         self.spent = ((self.spent - i64::from(ALLOWANCE_PER_TICK)).max(0) + receipts).min(burst);
         let mut has_missed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
+            // What the client itself holds back for a proof counts against no door.
+            if self.busy.is_full() && waiting.sent_at.is_none() {
+                (waiting.misses, waiting.is_overdue) = (0, false);
+            }
             waiting.is_delayed |= age_ms >= 2 * self.tick_ms;
             if counts && waiting.sent_at.is_some_and(|sent_at| sent_at <= missed_before) {
                 (waiting.misses, waiting.is_overdue) = (waiting.misses + 1, true);

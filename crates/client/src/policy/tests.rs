@@ -60,6 +60,21 @@ fn a_refused_action_is_sent_again_at_once_unless_the_world_is_proved_full() {
 }
 
 #[test]
+fn an_action_that_the_client_holds_back_for_a_proof_counts_against_no_door() {
+    let mut sender = Sender::new(TICK_MS);
+    act(&mut sender, 0, 0);
+    for number in 1..14 {
+        sender.busy.handle_proof(number.min(3));
+        sender.busy.handle_news(number);
+        assert_eq!(tick(&mut sender, number), None, "in tick {number}");
+        assert!(!sender.is_ignored(), "in tick {number}");
+        if number == 3 {
+            sender.handle_refusal(0, Reason::Busy, number * TICK_MS);
+        }
+    }
+}
+
+#[test]
 fn a_spent_allowance_holds_actions_until_the_next_tick_and_does_not_lower_the_rate() {
     let mut sender = Sender::new(TICK_MS);
     assert!((0..10).all(|action| act(&mut sender, action, 0)));

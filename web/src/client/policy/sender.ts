@@ -241,6 +241,8 @@ export class Sender {
     const alive = this.#waiting.filter((it) => now < it.giveUpAt);
     let hasMissed = false;
     for (const it of alive) {
+      // What the client itself holds back for a proof counts against no door.
+      if (this.busy.isFull && it.sentAt === null) [it.misses, it.isOverdue] = [0, false];
       it.isDelayed ||= ageMs >= 2 * tickMs;
       if (counts && it.sentAt !== null && it.sentAt <= missedBefore) {
         this.patience.handleMiss(++it.misses);
