@@ -143,7 +143,12 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | [the-target](the-target.md) | What did 100,000 players on 64 machines show, and where does the world give way? |
+| [one queue](one-queue.md) | How can a fallen cap return at once without overshooting, and how much room do busy cores leave? |
+| [a proof of fullness](a-proof-of-fullness.md) | How does a client tell a full world from a door that lies? |
+| [a late relay](a-late-relay.md) | What does a relay give up when it falls behind? |
+| [a third dead](a-third-dead.md) | On 64 machines, what happens when 21 die, and when they return? |
 | **How we know** | |
+| [fuzzing modules and letters](fuzzing-modules-and-letters.md) | How does a fuzzer reach a module's costly shapes? |
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
@@ -517,10 +522,10 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [follower dropped an action as its link died](bugs/follower-dropped-an-action-as-its-link-died.md) | a follower dropped an accepted action when its link had just gone silent | fixed |
 | [follower fed a cut off source](bugs/follower-fed-a-cut-off-source.md) | a follower gave its actions to a source that was cut off | half fixed |
 | [followers in a ring](bugs/followers-in-a-ring.md) | followers in a ring stayed ready while no witness took actions | fixed |
-| [greedy readers](bugs/greedy-readers.md) | greedy readers starved followers, and had leaves hashed for free | open |
+| [greedy readers](bugs/greedy-readers.md) | greedy readers starved followers, and had leaves hashed for free | partly fixed |
 | [half a ballot](bugs/half-a-ballot.md) | `cold submit` said "Counted" for half a ballot | fixed |
 | [halt dropped the front of the line](bugs/halt-dropped-the-front-of-the-line.md) | a halt sent the first in line to its end | fixed |
-| [hand over ahead of its record](bugs/hand-over-ahead-of-its-record.md) | an archived hand-over bound a reopening to a tick that nobody could reach | fixed |
+| [hand over ahead of its record](bugs/hand-over-ahead-of-its-record.md) | an archived hand-over bound a reopening to a tick that nobody could reach | partly fixed |
 | [innocent action named](bugs/innocent-action-named.md) | a report of nondeterministic rules could blame an innocent action | fixed |
 | [join at a follower in a full world](bugs/join-at-a-follower-in-a-full-world.md) | a newcomer at a follower could not join while the witnesses were full | fixed |
 | [kill while entering](bugs/kill-while-entering.md) | a kill while a member entered a reopening cost its log | fixed |
@@ -563,7 +568,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [unfinished state kept the disk full](bugs/unfinished-state-kept-the-disk-full.md) | an unfinished archived state kept the disk full | fixed |
 | [stranded members](bugs/members-stranded-by-their-disks.md) | disks that change just after a reopening leave a base that too few can reach | open |
 | [mounts that the note misses](bugs/mounts-that-the-note-misses.md) | a witness wrote beneath mount points that it had not noted | fixed |
-| [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | open |
+| [stalled downloads](bugs/downloads-stalled-on-full-cores.md) | two downloads of the state stood still on full cores | fixed |
 | [left by the last fixes](bugs/left-by-the-last-fixes.md) | what independent tests of the last fixes found | open |
 | [no seed founded a new world](bugs/no-seed-founded-a-new-world.md) | no random seed founded a world with the corrected counting | fixed |
 | [stale first tick](bugs/stale-first-tick.md) | a cheating gateway can begin a stream with an old tick, and then skip | fixed |
@@ -616,9 +621,9 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [copied export lacked actions](bugs/copied-export-lacked-actions.md) | an export that went on from a copy lacked actions for good | fixed |
 | [copied note made a full archive](bugs/copied-note-made-a-full-archive.md) | a seat that copied in a full archive's files became one, in silence | fixed |
 | [cut archive was called whole](bugs/cut-archive-was-called-whole.md) | `doctor` called a half-copied archive whole | fixed |
-| [describe blocks the gateway](bugs/describe-blocks-the-gateway.md) | a module's `describe` blocks the gateway | open |
+| [describe blocks the gateway](bugs/describe-blocks-the-gateway.md) | a module's `describe` blocks the gateway | fixed |
 | [doctor did not call relays](bugs/doctor-did-not-call-relays.md) | `doctor` did not call relays' URLs, and blamed UDP | fixed |
-| [duckdb and a growing file](bugs/duckdb-and-a-growing-file.md) | duckDB fails on an export that is kept current | open |
+| [duckdb and a growing file](bugs/duckdb-and-a-growing-file.md) | duckDB fails on an export that is kept current | fixed |
 | [empty cache name meant here](bugs/empty-cache-name-meant-here.md) | an empty `XDG_CACHE_HOME` meant the current folder | fixed |
 | [folder of a page was served wrongly](bugs/folder-of-a-page-was-served-wrongly.md) | a page's folder was served wrongly | fixed |
 | [follower ignored second urls](bugs/follower-ignored-second-urls.md) | a follower used only the first URL of each seat | fixed |
@@ -628,30 +633,30 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [gateways are never learned](bugs/gateways-are-never-learned.md) | citizen files and running bots never learn new gateways | open |
 | [hand overs in the log were not read](bugs/hand-overs-in-the-log-were-not-read.md) | `verify` and a start ignored the hand-overs in the log | fixed |
 | [in area worked before it was charged](bugs/in-area-worked-before-it-was-charged.md) | `in_area` worked before it was charged | fixed |
-| [late ticks bring connections](bugs/late-ticks-bring-connections.md) | a late tick brings a storm of connections | open |
+| [late ticks bring connections](bugs/late-ticks-bring-connections.md) | a late tick brings a storm of connections | partly fixed |
 | [letters stayed shut after an interruption](bugs/letters-stayed-shut-after-an-interruption.md) | letters stayed shut after an interrupted `replace-key` | fixed |
-| [limit on address space](bugs/limit-on-address-space.md) | a limit on address space passes the start, and then crashes the node | open |
+| [limit on address space](bugs/limit-on-address-space.md) | a limit on address space passes the start, and then crashes the node | fixed |
 | [line beside a narrow link](bugs/line-beside-a-narrow-link.md) | players stand in line beside a link that has room | open |
 | [moved key was never synced](bugs/moved-key-was-never-synced.md) | a power cut after a move emptied the key and its notes | fixed |
 | [old state made the archive missing](bugs/old-state-made-the-archive-missing.md) | a state from a backup made the true archive "missing" | fixed |
-| [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | open |
+| [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | fixed |
 | [refused notice hid halts](bugs/refused-notice-hid-halts.md) | one refused notice kept later halts from being posted | fixed |
-| [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | fixed for players |
+| [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | fixed |
 | [relay under two urls](bugs/relay-under-two-urls.md) | two URLs of one relay broke its link several times a second | fixed |
 | [reserve was never taken again](bugs/reserve-was-never-taken-again.md) | a witness that once started on a full disk never took its reserve | fixed |
 | [restart ended on unreadable settings](bugs/restart-ended-on-unreadable-settings.md) | a witness that restarted itself ended if it could not read its settings | fixed |
-| [returning witnesses end the patience](bugs/returning-witnesses-end-the-patience.md) | returning witnesses end a bare quorum's patience too soon | open |
-| [searches fill a relays link](bugs/searches-fill-a-relays-link.md) | strangers' searches fill a witness's link to its relay | open |
+| [returning witnesses end the patience](bugs/returning-witnesses-end-the-patience.md) | returning witnesses end a bare quorum's patience too soon | fixed |
+| [searches fill a relays link](bugs/searches-fill-a-relays-link.md) | strangers' searches fill a witness's link to its relay | fixed |
 | [sentries blamed the newcomer](bugs/sentries-blamed-the-newcomer.md) | in a halt, sentries ended a join with a false reason | fixed |
 | [sentry does not share a full lane](bugs/sentry-does-not-share-a-full-lane.md) | behind a sentry a full lane is not shared | open |
 | [sentry named no other gateway](bugs/sentry-named-no-other-gateway.md) | a sentry without an address list stranded its players | fixed |
-| [small logs after a long halt](bugs/small-logs-after-a-long-halt.md) | small logs after a long halt | open |
+| [small logs after a long halt](bugs/small-logs-after-a-long-halt.md) | small logs after a long halt | fixed |
 | [stolen cores in a bare quorum](bugs/stolen-cores-in-a-bare-quorum.md) | stolen cores slow a bare quorum | open |
 | [strangers text in the terminal](bugs/strangers-text-in-the-terminal.md) | `--json` passed controls to the terminal, and plain output garbled many scripts | fixed |
 | [two relays make a false halt](bugs/two-relays-make-a-false-halt.md) | two relays of one witness count as two witnesses | fixed |
 | [verify refused true answers](bugs/verify-refused-true-answers.md) | `verify` called an honest witness's entities false | fixed |
 | [tests that raced on a crowded machine](bugs/tests-that-raced-on-a-crowded-machine.md) | tests that raced on a crowded machine | fixed |
-| [a flooders door](bugs/a-flooders-door.md) | actions expire at the door of a witness that floods | open |
+| [a flooders door](bugs/a-flooders-door.md) | actions expire at the door of a witness that floods | fixed |
 | [stale notes of disks](bugs/stale-notes-of-disks.md) | sound nodes were refused for a note that was out of date | fixed |
 | [the keys disk is not held](bugs/the-keys-disk-is-not-held.md) | the key's disk is neither held nor watched | fixed |
 | [deed at the start of a halt](bugs/deed-at-the-start-of-a-halt.md) | `act write` fails if a halt begins just after it starts | open |
@@ -664,18 +669,34 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [a clean stop logged an error](bugs/a-clean-stop-logged-an-error.md) | a clean stop logged an error | fixed |
 | [a search after every move](bugs/a-search-after-every-move.md) | a search after every move | fixed |
 | [a stall counted as a full link](bugs/a-stall-counted-as-a-full-link.md) | a stall counted as a full link | fixed |
-| [a stalling witness slows its relay](bugs/a-stalling-witness-slowed-its-relay.md) | a stalling witness slows its relay | open |
+| [a stalling witness slows its relay](bugs/a-stalling-witness-slowed-its-relay.md) | a stalling witness slows its relay | fixed |
 | [a relay was blind to its queue](bugs/a-relay-was-blind-to-its-queue.md) | a relay did not notice that its link had become slower | fixed |
 | [a blip emptied an older relay](bugs/a-blip-emptied-an-older-relay.md) | a witness's blip made its relay of 0.2.0 shed players for 30 s | fixed |
 | [a stalled witness keeps its players](bugs/a-stalled-witness-keeps-its-players.md) | a witness that stalls whole or saves slowly does not trail | open |
 | [relays do not recover from a storm](bugs/relays-do-not-recover-from-a-storm.md) | at 250,000 players, relays that fell behind sent everybody away again and again | open |
 | [two trials shared their marks](bugs/two-trials-shared-their-marks.md) | a trial that ended removed the marks of another | fixed |
 | [a pipe that was removed at once](bugs/a-pipe-that-was-removed-at-once.md) | a witness could fail to start with a key from a pipe | fixed |
-| [the lab hid the upcoming tick](bugs/the-lab-hid-the-upcoming-tick.md) | in a workload with a cheat, every relay had its ticks late | partly fixed |
+| [the lab hid the upcoming tick](bugs/the-lab-hid-the-upcoming-tick.md) | in a workload with a cheat, every relay had its ticks late | fixed |
 | [added branches beat the limits on compiling](bugs/added-branches-beat-the-limits-on-compiling.md) | a valid module of 44 kB took 25 s and 4.7 GB to compile | fixed |
 | [bulk writes merged all locals](bugs/bulk-writes-merged-all-locals.md) | bulk writes of unknown length took 9 times the memory to compile | fixed |
 | [a whole old export was refused](bugs/whole-old-export-was-refused.md) | an export of 0.2.0 was refused if its last action was a seat's | fixed |
-| [the key's disk came back unnoticed](bugs/the-keys-disk-came-back-unnoticed.md) | no tick is noted beside the key until a restart | open |
+| [the key's disk came back unnoticed](bugs/the-keys-disk-came-back-unnoticed.md) | no tick is noted beside the key until a restart | fixed |
 | [modules were untried on arm](bugs/modules-were-untried-on-arm.md) | nobody had run a module on ARM | fixed |
 | [new worlds on native rules](bugs/new-worlds-on-native-rules.md) | new worlds could be founded on rules that nothing guards | fixed |
 | [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |
+| [a fallen cap returned slowly](bugs/a-fallen-cap-returned-slowly.md) | a cap that fell needed 20 s to double | fixed |
+| [a known key returned in silence](bugs/a-known-key-returned-in-silence.md) | a key that the page had seen became an owner's in silence | fixed |
+| [a lost root disk under the unit](bugs/a-lost-root-disk-under-the-unit.md) | under the service unit, a lost root disk needed a step that the guide leaves out | partly fixed |
+| [a scratch volume bars every start](bugs/a-scratch-volume-bars-every-start.md) | a scratch volume inside a container's volume barred every later start | fixed |
+| [attested tick forgotten at a reboot](bugs/attested-tick-forgotten-at-a-reboot.md) | a reopening left out an attested tick without a word | fixed for a halt |
+| [couriers used up the moves](bugs/couriers-used-up-the-moves.md) | couriers used up the tries for leaving censors | fixed |
+| [idle doors refused beside a dead third](bugs/idle-doors-refused-beside-a-dead-third.md) | with a third dead, idle doors refused | partly fixed |
+| [names turned the text](bugs/names-turned-the-text.md) | a name turned the text around it | fixed |
+| [one answer hung a client](bugs/one-answer-hung-a-client.md) | one gateway's answer hung the TypeScript client, the page and the Python client | fixed |
+| [slow disks were always excused](bugs/slow-disks-were-always-excused.md) | the checker excused any slow disk | fixed |
+| [warnings went unread](bugs/warnings-went-unread.md) | warnings went unread, and two were false | fixed |
+| [witnesses stayed behind](bugs/witnesses-stayed-behind.md) | witnesses stayed behind at the record's load | open |
+| [a shared scene waited for its first reader](bugs/a-shared-scene-waited-for-its-first-reader.md) | a shared scene waited for its first reader | fixed |
+| [held actions blamed the door](bugs/held-actions-blamed-the-door.md) | after an overload, clients blamed doors for actions that they held back themselves | fixed |
+| [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgets a request for a proof after 3 s | open |
+| [a moved follower refuses its archive](bugs/a-moved-follower-refuses-its-archive.md) | a follower on another machine refuses its copied archive | open |

@@ -13,3 +13,5 @@
 ## What remains
 
 A note that an earlier build wrote keeps such a bind. A follower that is copied to another machine refuses its archive, if that has a disk of its own. Only `move-out` clears the note, and it needs a key.
+
+**What remains.** A note that 0.2.0 wrote still has that bind, and nothing drops it. So the check of the key's disk refuses a new root disk after an upgrade, until `give-up-folders`. A second tester (model) showed that. A start should drop a noted point that is only bound onto itself. No test shows it yet.

@@ -1,6 +1,6 @@
 # A hand-over outlasted its tick, and bound a reopening to a tick that nobody could reach
 
-**Fixed,** first for the archive and then for the state folder. An independent test of the disks showed it on real processes.
+**Fixed for lost logs,** first for the archive and then for the state folder. An independent test of the disks showed it on real processes.
 
 **How it showed.** Soon after a newcomer had accepted, every witness lost its log. The draft's base was the tick of the acceptance, "whose state is with nobody", and no flag gives a certificate up.
 
@@ -15,6 +15,7 @@ So beside an archive that is down, the state folder's copy waits for half of the
 **Cost.** One short segment for each change of seats.
 
 **What remains.** If every log is lost before that segment is written, the tick is gone like any other of the last seconds, unless the newcomer or a follower has it. The note beside the key then asks for [a waiver of that tick](../../docs/reopening.md#a-lost-tick), where the halt had no end.
+**Still open:** the state folder's copy waits for the archive, and not for a checkpoint. A tester (model) destroyed all logs and archives between the two, and the draft again named a tick "whose state is with nobody", in two runs of three. Deleting `data/state/files/handovers` ended that. The copy should wait for a checkpoint at or past its tick too. No test shows it yet.
 A segment that also has ticks of the new seats, after an archive was down for the whole notice, still follows its hand-over by one write.
 
 **Tests.** `a_hand_over_outlasts_the_log_only_together_with_its_tick` in `crates/witness/src/driver/disks/tests/holes.rs` was the expected failure, and is unchanged. It shows that moment, and not the reopening. `a_hand_over_goes_to_the_archive_together_with_the_record_of_its_tick` is in `crates/history/tests/history/archive.rs`.

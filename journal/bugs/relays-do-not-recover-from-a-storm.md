@@ -1,6 +1,6 @@
 # Relays do not recover from a storm of connections
 
-**The relay's part of the loop is fixed,** in the simulator and in tests. No tick was late and no answer false, but players were not served, and fates went missing.
+**Open.** The relay's part of the loop is fixed, but [players in line keep it going](#after-the-fix). No tick was late and no answer false, but players were not served, and fates went missing.
 
 **Found by** [the record night's second run](../the-night-again.md#the-whole-night).
 
@@ -43,3 +43,15 @@ After a late spell, 12,000 players take about 10 s to get in. A login's fetch ca
 
 **Tests.** In `crates/lab/tests/relays.rs`, `relays_that_all_stall_keep_their_streams` and `a_round_trip_of_over_a_tick_makes_ticks_late_but_not_ever_later`. With the program before the fix, their workloads had 159 and 151 goodbyes, and the second served nobody.
 `a_relay_that_is_behind_keeps_its_streams_and_puts_newcomers_in_line`, `a_link_comes_back_while_its_url_does_not_answer_and_follows_a_new_offer` and the tests of `intake.rs` were not seen failing. No test pins the order of answers on the link.
+
+## After the fix
+
+`night-eighth` ran three more times on 36 machines, for 28 core-hours. These hosts were slower than the earlier ones: a relay's tunnel was full near 300 Mbit/s. So the load collapsed by itself, before any stop.
+
+| Program | Run | Within 2 s | Most connections a second | Broken promises |
+| --- | --- | ---: | ---: | --- |
+| [01ed991a](../../bench/results/night-eighth/2027-01-10-01ed991a-paused-excerpt.json) | whole, with the stop | 16.8%, then 13.2% | | 27 actions without a fate, 6,371 cases of late fates, 1 of skipped ticks |
+| [119c0249](../../bench/results/night-eighth/2027-01-10-119c0249-short-excerpt.json), before the fix | 30 s of the peak | 7.6% | 22,722 | 3,641 cases of late fates, 352 of skipped ticks |
+| [01ed991a](../../bench/results/night-eighth/2027-01-10-01ed991a-short-excerpt.json) | the same, on the same machines | 19.3% | 14,548 | 1,399 and 45 |
+
+The fix helps, in one pair, and does not end the collapse. Most connections that remain are those of players in line, who dial for their place and for their fates. [Waiting must become cheap.](line-beside-a-narrow-link.md)

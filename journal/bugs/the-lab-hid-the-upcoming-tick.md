@@ -9,6 +9,8 @@ So its witnesses named no upcoming tick. A relay got a tick only after its certi
 
 **Fix.** The trait has no defaults, and the wrapper passes everything on. It hides the upcoming tick only while it lies, or the truth would take the lie's place.
 
+**Cost.** None in the product.
+
 **Test.** The compiler: a wrapper that leaves a method out no longer builds, which was seen with the fuzzer's. In [`night-eighth`](relays-do-not-recover-from-a-storm.md), a relay was ready about 60 ms after the certificate before, and is now ready before it.
 
 ## The simulator
