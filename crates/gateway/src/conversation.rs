@@ -461,6 +461,10 @@ impl<C: Connection> Conversation<'_, C> {
     }
 
     fn refuse(&mut self, id: ActionId, reason: Reason) -> Result<(), Ended> {
+        // A client does not repeat an open request, and a relay looks for a proof only for a while after each.
+        if reason == Reason::Busy && self.proving.is_some() {
+            self.delivery.feed.fullness().ask();
+        }
         self.say(Reply::Refusal(Refusal::new(Some(id), reason)))?;
         let is_forger = self.connection.sender().is_forger(self.delivery.clock.now());
         if is_forger { Err(Ended::With(Goodbye::Forged)) } else { Ok(()) }
