@@ -686,7 +686,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |
 | [a fallen cap returned slowly](bugs/a-fallen-cap-returned-slowly.md) | a cap that fell needed 20 s to double | fixed |
 | [a known key returned in silence](bugs/a-known-key-returned-in-silence.md) | a key that the page had seen became an owner's in silence | fixed |
-| [a lost root disk under the unit](bugs/a-lost-root-disk-under-the-unit.md) | under the service unit, a lost root disk needed a step that the guide leaves out | partly fixed |
+| [a lost root disk under the unit](bugs/a-lost-root-disk-under-the-unit.md) | under the service unit, a lost root disk needed a step that the guide leaves out | fixed |
 | [a scratch volume bars every start](bugs/a-scratch-volume-bars-every-start.md) | a scratch volume inside a container's volume barred every later start | fixed |
 | [attested tick forgotten at a reboot](bugs/attested-tick-forgotten-at-a-reboot.md) | a reopening left out an attested tick without a word | fixed for a halt |
 | [couriers used up the moves](bugs/couriers-used-up-the-moves.md) | couriers used up the tries for leaving censors | fixed |
@@ -698,5 +698,5 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [witnesses stayed behind](bugs/witnesses-stayed-behind.md) | witnesses stayed behind at the record's load | open |
 | [a shared scene waited for its first reader](bugs/a-shared-scene-waited-for-its-first-reader.md) | a shared scene waited for its first reader | fixed |
 | [held actions blamed the door](bugs/held-actions-blamed-the-door.md) | after an overload, clients blamed doors for actions that they held back themselves | fixed |
-| [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgets a request for a proof after 3 s | open |
+| [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgot a request for a proof after 3 s | fixed |
 | [a moved follower refuses its archive](bugs/a-moved-follower-refuses-its-archive.md) | a follower on another machine refuses its copied archive | open |

@@ -10,8 +10,6 @@
 
 **Test.** `a_folder_that_a_service_unit_binds_onto_itself_is_noted_as_no_disk`, seen failing on 119c0249. The tester's script passes.
 
-## What remains
+## After an upgrade
 
-A note that an earlier build wrote keeps such a bind. A follower that is copied to another machine refuses its archive, if that has a disk of its own. Only `move-out` clears the note, and it needs a key.
-
-**What remains.** A note that 0.2.0 wrote still has that bind, and nothing drops it. So the check of the key's disk refuses a new root disk after an upgrade, until `give-up-folders`. A second tester (model) showed that. A start should drop a noted point that is only bound onto itself. No test shows it yet.
+A second tester (model) found that the bind stayed in a note of 0.2.0, where the new check of the key's disk met it. A start now drops a noted point that is the very folder which was noted, and is only bound onto itself. `a_start_forgets_a_noted_disk_that_is_only_a_folder_bound_onto_itself` tests that.

@@ -15,7 +15,7 @@ So beside an archive that is down, the state folder's copy waits for half of the
 **Cost.** One short segment for each change of seats.
 
 **What remains.** If every log is lost before that segment is written, the tick is gone like any other of the last seconds, unless the newcomer or a follower has it. The note beside the key then asks for [a waiver of that tick](../../docs/reopening.md#a-lost-tick), where the halt had no end.
-**Still open:** the state folder's copy waits for the archive, and not for a checkpoint. A tester (model) destroyed all logs and archives between the two, and the draft again named a tick "whose state is with nobody", in two runs of three. Deleting `data/state/files/handovers` ended that. The copy should wait for a checkpoint at or past its tick too. No test shows it yet.
+**Still open:** the state folder's copy waits for the archive, and not for a checkpoint. A tester (model) destroyed all logs and archives between the two, and the draft again named a tick "whose state is with nobody", in two runs of three. Deleting `data/state/files/handovers` ended that. The copy should wait for a checkpoint at or past its tick too. `a_hand_over_outlasts_log_and_archive_only_together_with_its_tick` is expected to fail.
 A segment that also has ticks of the new seats, after an archive was down for the whole notice, still follows its hand-over by one write.
 
 **Tests.** `a_hand_over_outlasts_the_log_only_together_with_its_tick` in `crates/witness/src/driver/disks/tests/holes.rs` was the expected failure, and is unchanged. It shows that moment, and not the reopening. `a_hand_over_goes_to_the_archive_together_with_the_record_of_its_tick` is in `crates/history/tests/history/archive.rs`.

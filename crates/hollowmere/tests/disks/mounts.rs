@@ -262,6 +262,29 @@ async fn a_state_begins_anew_on_each_scratch_volume_of_the_same_device() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_forgets_a_noted_disk_that_is_only_a_folder_bound_onto_itself() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    (1..4).for_each(|id| world.start(id));
+    // From elsewhere it counts as a disk, which gives the note that 0.2.0 wrote.
+    shell(&world, 0, "mv data/state elsewhere && mkdir data/state");
+    let steps = [
+        ("elsewhere", "mv --no-target-directory elsewhere data/state"),
+        ("data/state", "mv data/state lost"),
+    ];
+    for (source, next) in steps {
+        let source = world.nodes[0].folder.join(source);
+        let Some(bound) = mount(&world, &source, "data/state") else { return };
+        world.start(0);
+        world.recovers(0).await;
+        world.kill(0);
+        drop(bound);
+        shell(&world, 0, next);
+    }
+    world.start(0);
+    world.recovers(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_folder_that_a_service_unit_binds_onto_itself_is_noted_as_no_disk() {
     let mut world = World::found(CITIZENS, 600, 0);
     let state = world.nodes[0].folder.join("data/state");

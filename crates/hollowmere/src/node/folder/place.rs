@@ -136,8 +136,15 @@ impl Mounts {
         }
     }
 
-    /// Expects no disk that only hid the node's own log, nor one that a build without checks did without.
+    /// Expects no folder that is only bound onto itself, no disk that only hid the node's own log, and none that a
+    /// build without checks did without.
     pub fn give_up_those_noted_by_mistake(&self) {
+        let ways = [&self.own, &self.log, &self.state].map(|it| Way::to(it));
+        self.amend(|point, disk| {
+            let mut steps = ways.iter().filter_map(|way| way.at(point));
+            let is_bind = steps.any(|it| it.is_mount_point && !it.is_disk && Some(it.disk) == disk);
+            (!is_bind).then_some(disk)
+        });
         let known = self.outer_note_folders().find_map(|it| logs::read(it));
         for folder in [&self.log, &self.state] {
             let way = Way::to(folder);

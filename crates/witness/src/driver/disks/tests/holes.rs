@@ -242,28 +242,45 @@ fn so_does_one_whose_history_ends_at_the_hole() {
     assert_a_late_state_is_taken(3, (Tick(1), 2), 135);
 }
 
+/// A running witness learns of a hand-over whose tick only its log has. Also returns that tick.
+async fn log_a_hand_over(context: &deterministic::Context) -> (Config, impl Sized + use<>, Tick) {
+    let (mut town, links) = (town(), Links(0, [(); 4].map(|()| Inbox::new(4))));
+    let (config, _) = with_archive(context, links, (Tick(1), None), 0, |_| ()).await;
+    let witness = crate::start(context.child("node"), config.clone());
+    context.sleep(Duration::from_secs(1)).await;
+    let log = witness.stores.borrow().as_ref().unwrap().history.clone();
+    town.committee.hand_over(3, Tick(300));
+    let handover = town.committee.founding.committees.newest().handover().unwrap();
+    let record =
+        TickRecord::new(handover.certificate.clone(), Inputs::default(), &Receipts::new([]));
+    log.append(record.into()).await.unwrap();
+    config.founding.learn(handover.clone()).unwrap();
+    (config, witness, handover.certificate.header.tick)
+}
+
+/// Known issue: see `journal/bugs/hand-over-ahead-of-its-record.md`.
+#[test]
+#[should_panic(expected = "no checkpoint has the tick of the hand-over")]
+fn a_hand_over_outlasts_log_and_archive_only_together_with_its_tick() {
+    deterministic::Runner::timed(Duration::from_secs(60)).start(async |context| {
+        let (Config { founding, disk, .. }, _witness, _) = log_a_hand_over(&context).await;
+        context.sleep(Duration::from_secs(20)).await;
+        let saved = crate::chain::load(&*disk, &founding.fresh()).unwrap();
+        assert_eq!(saved.0, 0, "no checkpoint has the tick of the hand-over");
+    });
+}
+
 #[test]
 fn a_hand_over_outlasts_the_log_only_together_with_its_tick() {
     deterministic::Runner::timed(Duration::from_secs(60)).start(async |context| {
-        let (mut town, links) = (town(), Links(0, [(); 4].map(|()| Inbox::new(4))));
-        let (config, _) = with_archive(&context, links, (Tick(1), None), 0, |_| ()).await;
-        let Config { founding, disk, history, .. } = config.clone();
-        let witness = crate::start(context.child("node"), config);
-        context.sleep(Duration::from_secs(1)).await;
-        let log = witness.stores.borrow().as_ref().unwrap().history.clone();
-        town.committee.hand_over(3, Tick(300));
-        let handover = town.committee.founding.committees.newest().handover().unwrap();
-        let record =
-            TickRecord::new(handover.certificate.clone(), Inputs::default(), &Receipts::new([]));
-        log.append(record.into()).await.unwrap();
-        founding.learn(handover.clone()).unwrap();
-
+        let (Config { founding, disk, history, .. }, _witness, tick) =
+            log_a_hand_over(&context).await;
         while crate::chain::load(&*disk, &founding.fresh()).unwrap().0 == 0 {
             context.sleep(Duration::from_millis(1)).await;
         }
         let is_archived = async || {
             let newest = history.archive.newest_after(Tick(0), &founding).await.record;
-            newest.is_some_and(|it| it.tick() >= handover.certificate.header.tick)
+            newest.is_some_and(|it| it.tick() >= tick)
         };
         let was_archived = is_archived().await;
         context.sleep(Duration::from_secs(20)).await;
