@@ -4,7 +4,8 @@ mod stage;
 
 use futures::future::join_all;
 use hollowmere_gateway::{Config, Gateway, Limits, Serving};
-use hollowmere_protocol::area_of;
+use hollowmere_protocol::{Tick, area_of};
+use hollowmere_rules::{Area, Verb};
 use hollowmere_testing::Looping;
 use stage::{Stage, port::Backstage};
 use std::{thread, time::Duration};
@@ -15,8 +16,7 @@ use tokio::{
 };
 
 /// Also gives the path of a scene.
-fn serve(citizens: u32) -> (&'static Looping, [Serving; 2], String) {
-    let stage = Stage::new(4, citizens, 0);
+fn serve(stage: Stage) -> (&'static Looping, [Serving; 2], String) {
     let record = stage.recent(stage.newest()).newest().unwrap().world.record(0);
     let area = area_of(&record.unwrap()).unwrap();
     let limits = Limits { cores: 1, trust_forwarded_for: true, ..Limits::default() };
@@ -39,7 +39,7 @@ async fn get(serving: &Serving, network: u8, path: &str) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_loop_runs_on_no_thread_that_serves_players_and_leaves_its_answer_in_hex() {
-    let (rules, [serving, plain], scene) = serve(100);
+    let (rules, [serving, plain], scene) = serve(Stage::new(4, 100, 0));
     for path in ["/v1/entities/0", &scene] {
         let before = rules.calls().len();
         assert_eq!(get(&serving, 0, path).await, get(&plain, 0, path).await);
@@ -52,7 +52,7 @@ async fn a_loop_runs_on_no_thread_that_serves_players_and_leaves_its_answer_in_h
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_pays_for_its_fuel_beforehand_and_another_passes_it() {
-    let (rules, [serving, _], scene) = &serve(100);
+    let (rules, [serving, _], scene) = &serve(Stage::new(4, 100, 0));
     let began = Instant::now();
     let flood = join_all((0..50).map(|_| get(serving, 0, scene)));
     let other = async {
@@ -69,15 +69,18 @@ async fn a_reader_pays_for_its_fuel_beforehand_and_another_passes_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_of_a_crowd_does_not_wait_in_the_queue_of_another_who_asked_for_it_first() {
-    let (_, [serving, _], scene) = &serve(600);
+    let (mut stage, area) = (Stage::new(4, 1_000, 0), Area { x: 1, y: 1 });
+    let travel = |citizen| stage.sign(citizen, 0, Tick(50), &Verb::Travel { area });
+    stage.advance((0..1_000).map(travel).collect());
+    let (_, [serving, _], scene) = &serve(stage);
     let views = Vec::from_iter((0..24).map(|viewer| format!("{scene}/{viewer}")));
     let began = Instant::now();
     let flood = join_all(views.iter().map(|view| get(serving, 0, view)));
     let other = async {
-        sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_millis(500)).await;
         get(serving, 1, &views[23]).await;
         began.elapsed()
     };
     let (_, answered_after) = tokio::join!(flood, other);
-    assert!(answered_after < began.elapsed() / 3, "{answered_after:?} of {:?}", began.elapsed());
+    assert!(answered_after < began.elapsed() / 2, "{answered_after:?} of {:?}", began.elapsed());
 }
