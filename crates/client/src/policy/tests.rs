@@ -63,8 +63,8 @@ fn a_refused_action_is_sent_again_at_once_unless_the_world_is_proved_full() {
 fn an_action_that_the_client_holds_back_for_a_proof_counts_against_no_door() {
     let mut sender = Sender::new(TICK_MS);
     act(&mut sender, 0, 0);
-    for number in 1..14 {
-        sender.busy.handle_proof(number.min(3));
+    for number in 1..20 {
+        sender.busy.handle_proof(number);
         sender.busy.handle_news(number);
         assert_eq!(tick(&mut sender, number), None, "in tick {number}");
         assert!(!sender.is_ignored(), "in tick {number}");
