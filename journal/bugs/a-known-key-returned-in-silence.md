@@ -13,3 +13,8 @@
 **Cost.** A second key that its player makes an owner's elsewhere asks for one click. The browser's note of keys has entries that end in `:second`.
 
 **Test.** `a key that the browser has seen is reported once it is made an owner's`, in `web/test/alarms.test.ts`. Both cases were seen failing.
+
+## A passkey
+
+A second tester (model) showed the same with a passkey that the page had added and revoked, since every passkey that it knew counted. The note now has an entry `ended:` for such a key.
+`a revoked passkey that becomes an owner's key again is reported` in `web/test/passkeys.test.ts` was seen failing.

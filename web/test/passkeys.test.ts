@@ -2,7 +2,7 @@
 
 import jsQR from "jsqr";
 import { expect, test } from "vitest";
-import { Key, liveKey } from "../src/client/index.ts";
+import { fingerprint, Key, liveKey } from "../src/client/index.ts";
 import { attachAuthenticator, named } from "./authenticator.ts";
 import { DESKTOP, PHONE, type Player } from "./player.ts";
 import { button, forget, secretsIn } from "./secrets.ts";
@@ -81,6 +81,23 @@ test("a passkey that was revoked restores nothing", async () => {
   await usePasskey(ada);
   await ada.sees("That key may not act for this citizen");
   expect(await secretsIn(ada)).toEqual([]);
+});
+
+test("a revoked passkey that becomes an owner's key again is reported", async () => {
+  const ada = await stage.enter("Ada", named(stage.url));
+  await attachAuthenticator(ada);
+  await ada.press("Keys");
+  await addPasskey(ada);
+  const own = new Key((await stage.keyOf(ada)).secret);
+  const key = (await liveKeysOf(ada)).find((it) => it.public !== own.public)!.public;
+  await ada.press("Revoke");
+  await button(ada, "Add a passkey").waitFor();
+  const elsewhere = await stage.twinOf(ada);
+  expect((await elsewhere.act({ type: "add_key", key, owner: true })).outcome?.type).toBe("keys_changed");
+  await ada.sees("has a new owner's key");
+  expect(await ada.page.locator(".alerts").textContent()).toContain(fingerprint(key));
+  await ada.press("That key is mine");
+  await expect.poll(() => ada.page.locator(".alerts").textContent()).not.toContain(fingerprint(key));
 });
 
 test("another witness's page cannot use the passkey, and says where it works", async () => {

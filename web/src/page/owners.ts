@@ -8,6 +8,8 @@ const liveKeysOf = (me: Citizen) => me.keys.filter((key) => key.revoked_at === n
 
 /** A key is known in one role. A second key that has become an owner's is news. */
 const roleOf = (key: Hex, isOwner: boolean) => (isOwner ? key : `${key}:second`);
+/** The browser goes on knowing a passkey's key as such, so its end is noted. */
+const endOf = (key: Hex) => `ended:${key}`;
 
 export class Owners {
   constructor(readonly game: Game) {}
@@ -29,8 +31,9 @@ export class Owners {
     if (!own || game.tick!.recordTick < (game.stored.keysChangedAt ?? 0)) return [];
     const held = game.keys.keyring.of(game.saved.citizen!).filter(({ isDead }) => !isDead);
     const known = [...held.map((kept) => roleOf(kept.public, !kept.isLent || !!kept.isRequested)), ...this.#accepted];
+    const isPasskey = (key: Hex) => game.passkeys.holds(key) && !known.includes(endOf(key));
     const isKnown = (key: Hex, isOwner: boolean) =>
-      key === own.public || game.passkeys.holds(key) || known.includes(key) || known.includes(roleOf(key, isOwner));
+      key === own.public || isPasskey(key) || known.includes(key) || known.includes(roleOf(key, isOwner));
     return liveKeysOf(game.me!).filter((key) => (key.owner || own.owner) && !isKnown(key.public, key.owner));
   }
 
@@ -42,8 +45,11 @@ export class Owners {
   /** A revoked key may be in other hands, so it is news if it returns. */
   forgetRevoked(me: Citizen): void {
     const revoked = me.keys.filter((key) => key.revoked_at !== null && !liveKey(me, key.public));
-    const kept = this.#accepted.filter((role) => !revoked.some((key) => role.startsWith(key.public)));
-    if (kept.length < this.#accepted.length) this.game.store(this.#name, kept);
+    const accepted = this.#accepted;
+    const kept = accepted.filter((role) => !revoked.some((key) => role.startsWith(key.public)));
+    const passkeys = revoked.filter((key) => this.game.passkeys.holds(key.public));
+    const ends = passkeys.map((key) => endOf(key.public)).filter((end) => !kept.includes(end));
+    if (kept.length < accepted.length || ends.length > 0) this.game.store(this.#name, [...kept, ...ends]);
   }
 
   get #accepted(): string[] {
