@@ -639,7 +639,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [line beside a narrow link](bugs/line-beside-a-narrow-link.md) | players stand in line beside a link that has room | open |
 | [moved key was never synced](bugs/moved-key-was-never-synced.md) | a power cut after a move emptied the key and its notes | fixed |
 | [old state made the archive missing](bugs/old-state-made-the-archive-missing.md) | a state from a backup made the true archive "missing" | fixed |
-| [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | fixed |
+| [one gateway freezes the page](bugs/one-gateway-freezes-the-page.md) | one gateway freezes the page | partly fixed |
 | [refused notice hid halts](bugs/refused-notice-hid-halts.md) | one refused notice kept later halts from being posted | fixed |
 | [relay repeats its followers lie](bugs/relay-repeats-its-followers-lie.md) | a relay repeats its follower's lie | fixed |
 | [relay under two urls](bugs/relay-under-two-urls.md) | two URLs of one relay broke its link several times a second | fixed |
@@ -700,3 +700,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [held actions blamed the door](bugs/held-actions-blamed-the-door.md) | after an overload, clients blamed doors for actions that they held back themselves | fixed |
 | [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgot a request for a proof after 3 s | fixed |
 | [a moved follower refuses its archive](bugs/a-moved-follower-refuses-its-archive.md) | a follower on another machine refuses its copied archive | open |
+| [a download halted a bare quorum](bugs/a-download-halted-a-bare-quorum.md) | a starved witness needed 80 s for a download, while the world needed its signature | open |

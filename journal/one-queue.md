@@ -47,4 +47,4 @@ In turn, three times each. The runs of 50e60266 had a `vcpu_wait_s` of 1.9, 7.5 
 | `box-overload-cores`, four at once | 866 to 1,956, and 1,549 on average | 1,228 to 2,139, and 1,564 on average |
 
 **Cost.** A sudden flood takes the reserves for three ticks. In the model, 64 lanes with 9,500 units on cores that bear 12,000 then queue for about 1.35 s.
-So the test of what cores foretell keeps its bounds only with the seven lanes of `box-overload-cores`, and a new one bounds 64 lanes at 1.5 s.
+So the test of what cores foretell keeps its bounds only with the seven lanes of `box-overload-cores`, and a new one bounds 64 lanes at 1.5 s. A second reader (model) called that weaker, so the old test stays for 64 lanes as `so_they_do_beside_many_lanes`, and is expected to fail.

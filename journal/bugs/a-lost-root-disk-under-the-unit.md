@@ -12,4 +12,4 @@
 
 ## After an upgrade
 
-A second tester (model) found that the bind stayed in a note of 0.2.0, where the new check of the key's disk met it. A start now drops a noted point that is the very folder which was noted, and is only bound onto itself. `a_start_forgets_a_noted_disk_that_is_only_a_folder_bound_onto_itself` tests that.
+A second tester (model) found that the bind stayed in a note of 0.2.0, where the new check of the key's disk met it. A start now drops a noted point that is the very folder which was noted, and is only bound onto itself. `a_start_forgets_a_noted_disk_that_is_only_a_folder_bound_onto_itself` was seen failing without that, and the script passes.

@@ -10,7 +10,7 @@
 
 **Cost.** A reader needs a turn even for a crowd that is written already. A writing whose readers have left is finished.
 
-**Test.** `a_reader_of_a_crowd_does_not_wait_in_the_queue_of_another_who_asked_for_it_first`. No committed test has the readers who hang up.
+**Test.** `a_reader_of_a_crowd_does_not_wait_in_the_queue_of_another_who_asked_for_it_first`, seen failing without the fix. No committed test has the readers who hang up. Both of the tester's scripts pass, and the other network waited 0.64 s at most.
 
 ## What remains
 

@@ -10,4 +10,4 @@
 
 **Cost.** A cheat that swallowed an action before the world was full is left a few ticks later. In the tester's one trial of this rule, 203 and 255 actions expired, against 180 and 209.
 
-**Test.** `an_action_that_the_client_holds_back_for_a_proof_counts_against_no_door`. The recorded traces hold the other two clients to it.
+**Test.** `an_action_that_the_client_holds_back_for_a_proof_counts_against_no_door`, seen failing without the fix. Its first form passed there too, since its proof lapsed too soon. The recorded traces hold the other two clients to it.

@@ -19,3 +19,5 @@
 | 1 s, and 100 ms from just before the deaths | 9,540 ms | 731 ms |
 
 `beside_a_disk_that_hangs_the_engine_goes_on_and_nothing_that_it_signs_leaves` and `a_finalization_that_is_not_on_the_disk_is_not_reported` guard "disk first". Each was seen failing with its rule of the outlet taken out.
+
+**Again at 739da85c,** with syncs of 150 ms: 99.6, 99.6 and 99.9% in time, no refusal, and no tick over 1.3 s (`vcpu_wait_s` 41, 30 and 4).

@@ -29,3 +29,5 @@ No committed test has a disk that fails. By hand, an ext4 was shut down, detache
 | A witness signed on a copy beneath the mount point if that folder was not writable. After restored logs and three false vouches **the world forked,** in two runs of two | The check went by the folder that was there now | Every witness checks. The test of the copy has that step |
 | A key on a new volume inside a container's volume barred every start | [As for the state](a-scratch-volume-bars-every-start.md) | The same rule. `a_key_may_lie_on_a_new_volume_of_the_same_device_at_each_start` |
 | A folder that `/etc/fstab` binds onto itself barred a first start | Such a bind had ceased to count as a disk, and so passed for a bare mount point | Any mount will do there. `a_witness_starts_below_a_folder_that_the_system_binds_onto_itself` |
+
+All three tests were seen failing without those fixes. The tester's four scripts pass, and that of the fork now ends with a refused start.

@@ -2,7 +2,7 @@
 
 import { expect, onTestFinished, test } from "vitest";
 import { Player } from "./player.ts";
-import { ANY_WORLD, hostPage, startCookieSetter, startFlooder, startProxy } from "./servers.ts";
+import { ANY_WORLD, hostPage, startCookieSetter, startProxy } from "./servers.ts";
 import { Stage } from "./stage.ts";
 
 const stage = new Stage("dev");
@@ -86,20 +86,6 @@ test("one witness's cookies do not lock the page out of others under the same do
   onTestFinished(() => [honest, cheat, host].forEach(({ close }) => close()));
   const ada = await stage.open(`${host.url}/game/`);
   await expect.poll(() => hasCheated).toBe(true);
-  honest.dropStreams();
-  honest.isMute = false;
-  await ada.join("Ada");
-});
-
-test("a gateway's flood of tiny frames does not keep the page from another", async () => {
-  const honest = await startProxy(stage.dev.witnesses[0]!.url);
-  honest.isMute = true;
-  let hasFlooded = false;
-  const cheat = await startFlooder(200_000, () => (hasFlooded = true));
-  const host = await hostPage({ world: stage.dev.id, witnesses: [honest.url, cheat.url] });
-  onTestFinished(() => [honest, cheat, host].forEach(({ close }) => close()));
-  const ada = await stage.open(`${host.url}/game/`);
-  await expect.poll(() => hasFlooded).toBe(true);
   honest.dropStreams();
   honest.isMute = false;
   await ada.join("Ada");

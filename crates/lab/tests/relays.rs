@@ -142,7 +142,8 @@ fn relays_that_all_stall_keep_their_streams() {
 #[test]
 fn a_round_trip_of_over_a_tick_makes_ticks_late_but_not_ever_later() {
     // The simulator's own limit on the wait is for near relays. This path alone adds a tick and more.
-    let report = sim::judge(&play_at(800, 1, "")).unwrap().report;
+    let Judged { report, failures, .. } = sim::judge(&play_at(800, 1, "")).unwrap();
+    assert!(failures.iter().all(|it| it.starts_with("Players")), "{failures:?}");
     assert!(report.findings.0.is_empty(), "{report}");
     assert_eq!(goodbyes(&report), 0, "{report}");
     assert!((1_000..3_000).contains(&report.phases[2].wait_ms.p99.unwrap()), "{report}");

@@ -40,6 +40,8 @@ const SIMULATED: &[&str] = &[
 /// The jobs of `tests/scripts.rs` that keep the compiler busy.
 const BUILDS: &str = "binary(=scripts) & test(/^(soak::)?build::/)";
 const BROWSERS: &str = "binary(=scripts) & test(/^web::/)";
+/// Its page needs a whole core, so it runs last, and beside no other test on a real clock.
+const FLOODED_BROWSER: &str = "binary(=scripts) & test(=web::flooded-page.test.ts)";
 /// With fewer cores, a browser needs the machine to itself.
 const CORES_FOR_BROWSERS: usize = 8;
 /// `cargo xtask check` leaves out the tests that take longer than this.
@@ -85,10 +87,16 @@ pub fn write(part: Part, cores: usize, durations: &[Duration]) -> String {
         success-output = 'immediate'
 
         [[profile.default.overrides]]
+        filter = '{FLOODED_BROWSER}'
+        threads-required = {flooded_takes}
+        priority = -100
+
+        [[profile.default.overrides]]
         filter = '{BROWSERS}'
         threads-required = {browser_takes}
         ",
         at_once = real_at_once + cores,
+        flooded_takes = browser_takes.max(real_at_once),
         hung_after_periods = if cores < CORES_FOR_BROWSERS { 12 } else { 6 },
     );
     let kinds =
