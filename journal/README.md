@@ -697,7 +697,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [warnings went unread](bugs/warnings-went-unread.md) | warnings went unread, and two were false | fixed |
 | [witnesses stayed behind](bugs/witnesses-stayed-behind.md) | witnesses stayed behind at the record's load | open |
 | [a shared scene waited for its first reader](bugs/a-shared-scene-waited-for-its-first-reader.md) | a shared scene waited for its first reader | fixed |
-| [held actions blamed the door](bugs/held-actions-blamed-the-door.md) | after an overload, clients blamed doors for actions that they held back themselves | fixed |
+| [held actions blamed the door](bugs/held-actions-blamed-the-door.md) | after an overload, clients blamed doors for actions that they held back themselves | partly fixed |
 | [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgot a request for a proof after 3 s | fixed |
 | [a moved follower refuses its archive](bugs/a-moved-follower-refuses-its-archive.md) | a follower on another machine refuses its copied archive | open |
 | [a download halted a bare quorum](bugs/a-download-halted-a-bare-quorum.md) | a starved witness needed 80 s for a download, while the world needed its signature | open |

@@ -10,3 +10,4 @@ If all refused players of a relay have such a request, none gets a proof, and th
 **Fix.** A stream that says `busy` while its request is open renews the search. That costs a relay up to 20 small requests after each refusal, shared by all its players.
 
 **Test.** `a_refusal_renews_the_search_for_a_proof_that_was_asked_for_long_ago`, seen failing without the fix.
+An open request on a stream that is never refused still gets no answer there. The tester's script has only such streams, so it does not show the fix.
