@@ -13,6 +13,7 @@ use hollowmere_history::History;
 use hollowmere_protocol::{Epoch, Founding, FoundingRecord, Hash, Tick, TickRecord, WitnessId};
 use hollowmere_state::Threads;
 use tracing::Span;
+use tracing::subscriber::NoSubscriber;
 
 use super::{
     drive::Drive,
@@ -141,7 +142,9 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
         let machines = (0..workload.world.witnesses as WitnessId).map(machine).collect();
         Director::new(context, stage, machines).run().await
     };
-    let _log = log::in_simulated_time();
+    // A caller that reads the log itself keeps it.
+    let is_unread = tracing::dispatcher::get_default(|it| it.is::<NoSubscriber>());
+    let _log = is_unread.then(log::in_simulated_time);
     log::take_warnings();
     let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
     let mut played = played.with_context(|| format!("Panic: {}", panics.join("; ")))?;
