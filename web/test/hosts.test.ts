@@ -1,5 +1,7 @@
 // Which world a page's host lets it play, and what a cheat's cookies can do. In real Chromium.
 
+import { once } from "node:events";
+import { get } from "node:http";
 import { expect, onTestFinished, test } from "vitest";
 import { Player } from "./player.ts";
 import { ANY_WORLD, hostPage, startCookieSetter, startProxy } from "./servers.ts";
@@ -93,7 +95,9 @@ test("one witness's cookies do not lock the page out of others under the same do
 
 test("a witness without nginx serves its page whatever cookies come", async () => {
   const headers = { cookie: `a=${"x".repeat(20_000)}` };
-  expect((await fetch(stage.dev.witnesses[0]!.url, { headers })).status).toBe(200);
+  // On a connection of its own: one that has carried a POST still refuses them, and `fetch` may reuse such a one.
+  const [response] = await once(get(stage.dev.witnesses[0]!.url, { headers, agent: false }), "response");
+  expect(response.resume().statusCode).toBe(200);
 });
 
 test("a link may have an action in upper case, shows who asked for what, and says if it is another world's", async () => {
