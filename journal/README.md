@@ -701,3 +701,4 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [an old request for a proof](bugs/an-old-request-for-a-proof.md) | a relay or a follower forgot a request for a proof after 3 s | fixed |
 | [a moved follower refuses its archive](bugs/a-moved-follower-refuses-its-archive.md) | a follower on another machine refuses its copied archive | open |
 | [a download halted a bare quorum](bugs/a-download-halted-a-bare-quorum.md) | a starved witness needed 80 s for a download, while the world needed its signature | open |
+| [players are back later](bugs/players-are-back-later.md) | after a halt or a rush, players need over 10 s again | open |

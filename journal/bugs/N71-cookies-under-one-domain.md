@@ -32,3 +32,5 @@ It stops for good on a connection once a request may have a body, so that it can
 
 **Tests.** `cookies_lock_no_browser_out_of_the_proxy` in `crates/gateway/tests/proxy.rs`. In `web/test/hosts.test.ts`: "a reload works though cookies make the page's host refuse every request" and "one witness's cookies do not lock the page out of others under the same domain".
 The second replaces an expected failure that opened bare WebSockets, which no page could have made pass.
+
+The web test of a witness without nginx uses a connection of its own. Once the slow test before it had moved to another file, `fetch` probably reused one that had carried a POST, and got 431.

@@ -1,6 +1,6 @@
 # N79: beside dead witnesses, a few players stay behind for over 10 s after a halt
 
-**Open: no longer shown, and not proved fixed.** No tick is late, and no answer is wrong. It was seen only in the simulator.
+**Open, and [shown again](players-are-back-later.md).** No tick is late, and no answer is wrong. It was seen only in the simulator.
 
 **How it showed.** In the seed 8205139 two witnesses of seven are dead, and losses of power, full disks and a pause halt the world for 15 s.
 Of 400 players, 20 were still about 30 ticks behind 12 s after the last fault, where 4 are allowed after 10 s, and waits were 3.7 s. Two of the next five seeds miss too, on the same workload.

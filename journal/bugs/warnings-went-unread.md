@@ -15,3 +15,5 @@ The state is still kept, since no start waits for an archive. The warning now wa
 **Cost.** Such a start reads and verifies one record, beside its other work.
 
 **Tests.** The two in `crates/lab/tests/false_alarms.rs`. Both failed without their fixes.
+
+**A mistake in the fix.** The simulator then replaced every caller's log by its own, so 19 tests of cheats found theirs empty and failed. A caller that reads the log now keeps it.
