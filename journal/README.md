@@ -684,7 +684,7 @@ One file for each bug that a review of 58e2bd5 found, or that was found while th
 | [modules were untried on arm](bugs/modules-were-untried-on-arm.md) | nobody had run a module on ARM | fixed |
 | [new worlds on native rules](bugs/new-worlds-on-native-rules.md) | new worlds could be founded on rules that nothing guards | fixed |
 | [players who stayed at a late gateway](bugs/players-who-stayed-at-a-late-gateway.md) | players who stayed at a late gateway | fixed |
-| [a fallen cap returned slowly](bugs/a-fallen-cap-returned-slowly.md) | a cap that fell needed 20 s to double | fixed |
+| [a fallen cap returned slowly](bugs/a-fallen-cap-returned-slowly.md) | a cap that fell needed 20 s to double | open |
 | [a known key returned in silence](bugs/a-known-key-returned-in-silence.md) | a key that the page had seen became an owner's in silence | fixed |
 | [a lost root disk under the unit](bugs/a-lost-root-disk-under-the-unit.md) | under the service unit, a lost root disk needed a step that the guide leaves out | fixed |
 | [a scratch volume bars every start](bugs/a-scratch-volume-bars-every-start.md) | a scratch volume inside a container's volume barred every later start | fixed |

@@ -36,7 +36,7 @@ The four runs took 93 core-hours. The last two shared their machines, except tha
 - **Third run.** A host took 2.75 of one witness's 4 cores. It fell 20 ticks behind in the logins, and began a download 20 s before the deaths. So only 42 could sign until [that ended, after 80 s](bugs/a-download-halted-a-bare-quorum.md).
 - **Fourth run.** Hosts took 1.8 to 2.5 cores from five survivors, and those cast the last vote in nearly every step. Their votes were 30 to 70 ms late at the median. A tick took 1,050 ms at the median, against 430 in calm.
 
-**Not told apart:** the last two runs had worse hosts, and also a later program, with [the new brake](one-queue.md). That lets more work in, which [made ticks slower beside stolen cores](bugs/stolen-cores-in-a-bare-quorum.md) on one machine. So a regression is possible. Both programs on the same machines would show it.
+**Not told apart:** the last two runs had worse hosts, and also a later program, with [a new brake](one-queue.md) that has since been undone. That let more work in, which [made ticks slower beside stolen cores](bugs/stolen-cores-in-a-bare-quorum.md) on one machine. So a regression is possible. Both programs on the same machines would show it. The present brake is that of the second run.
 
 ## What stands in the way
 

@@ -1,7 +1,5 @@
 # Busy cores: seeing a limit before anything is late
 
-[One queue](one-queue.md) has since replaced the rules for late ticks and for the room above the load.
-
 **Decision.** The brake has four separate limits: execution, the round, the share of the time for which the cores are busy, and how late ticks are saved. The times are no longer added.
 Each of a network's first streams has its own share of a full door, and a client stays at a second door that delivers and refuses.
 **Reason.** [The first controller](one-controller.md) was three times too high on one core, and far too low on real machines that were two thirds idle. Most connections in an overload came from players for whom honest doors really were shut.

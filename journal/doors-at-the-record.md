@@ -64,7 +64,7 @@ A model replayed that run's 100 ticks in a closed loop, with each tick's own dev
 | | 10% | 168 | 121, 87 | fails |
 
 **Cost.** A world whose machines are short may now settle at ticks that are up to 300 ms longer. A slow leader must delay ticks by up to 340 ms to lower the cap, where 240 did.
-**Left.** A cap that had fallen needed 20 s to double, until [that rule was replaced](one-queue.md). The limit also stops at the work that executes in a quarter of a tick, so a hidden limit below that is held only by the rule on uncertified work.
+**Left.** A cap that has fallen still needs 20 s to double, and quicker growth overshoots. The limit also stops at the work that executes in a quarter of a tick, so a hidden limit below that is held only by the rule on uncertified work.
 
 ## Witnesses that trail
 

@@ -1,5 +1,8 @@
 # One queue: a cap that returns, and room for what lanes reserve
 
+**Undone. The design is in f020f605, and what follows describes it.** It was merged before it had run in the simulator. There, on slow machines, [players never caught up](bugs/players-are-back-later.md) after 12 of 24 rushes, against 5 without it.
+Beside stolen cores it also had [more late ticks](bugs/stolen-cores-in-a-bare-quorum.md), in runs that were not in turn, and it needed a weaker test. A cap that returns slowly is the lesser bug. Our guess, not traced: the queue that it lets stand takes the time that gateways on the same cores need.
+
 **Decision.** One rule answers late ticks. It sets the cap to the rate at which ticks get through, lets a queue of 240 ms stand, and lets go within about five ticks once that queue has gone.
 Busy cores only foretell a limit, and leave room for the lanes' reserves. The brake has 19 constants where it had 24, and no format changed.
 **Reason.** A fallen cap needed 20 s to double, and two rules took their own refusals for a shortage.
@@ -47,4 +50,4 @@ In turn, three times each. The runs of 50e60266 had a `vcpu_wait_s` of 1.9, 7.5 
 | `box-overload-cores`, four at once | 866 to 1,956, and 1,549 on average | 1,228 to 2,139, and 1,564 on average |
 
 **Cost.** A sudden flood takes the reserves for three ticks. In the model, 64 lanes with 9,500 units on cores that bear 12,000 then queue for about 1.35 s.
-So the test of what cores foretell keeps its bounds only with the seven lanes of `box-overload-cores`, and a new one bounds 64 lanes at 1.5 s. A second reader (model) called that weaker, so the old test stays for 64 lanes as `so_they_do_beside_many_lanes`, and is expected to fail.
+So the test of what cores foretell keeps its bounds only with the seven lanes of `box-overload-cores`, and a new one bounds 64 lanes at 1.5 s. A second reader (model) called that weaker. The old test is back.

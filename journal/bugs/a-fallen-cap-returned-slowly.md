@@ -1,6 +1,6 @@
 # A cap that fell needed 20 s to double
 
-**Fixed.** It is back about five ticks after its cause has gone. [One queue](../one-queue.md) has the rule, the options and the runs.
+**Open.** The fix below brought it back in five ticks, and [was undone](../one-queue.md) with its tests, since it made overloads last. No test shows the bug now.
 
 **Found by** [a run on 64 machines](../doors-at-the-record.md#the-brake-took-execution-for-a-queue). A tester (model) added that the worst tick beside a hidden limit had gone from 633 to 1,442 ms late.
 

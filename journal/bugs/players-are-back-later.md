@@ -9,12 +9,13 @@ It fails at d0540142 too, so the likely cause is [the pace of connections](late-
 
 ## After a rush on slow machines
 
-`on_such_machines_players_have_caught_up_ten_seconds_after_the_rush` passed at d0540142. These are its workload's median waits in that tenth second, in ms, with three seeds.
+`on_such_machines_players_have_caught_up_ten_seconds_after_the_rush` has seed 3. A world either recovers at once, or its players still wait 4 s and more, and actions expire. We played its workload with the seeds 1 to 24.
 
-| Program | Waits |
-| --- | --- |
-| 119c0249 | 870; 900; 880 |
-| 01ed991a | 3,980; 880; 980 |
-| 337477a5 | 11,840; 7,000; 12,320 |
+| Program | Still behind |
+| --- | ---: |
+| 119c0249 | 0 |
+| 01ed991a, with [the proof of a full world](../a-proof-of-fullness.md) and [one brake for the slowest](idle-doors-refused-beside-a-dead-third.md) | 3 |
+| 337477a5, with [the brake's one queue](../one-queue.md) among other changes | 12 |
+| The same without that queue | 5 |
 
-The suspect is [the brake's one queue](../one-queue.md), which was merged before it had run in the simulator.
+So we undid the queue. The rest came with one of the two earlier changes, and is not traced. The test passed at d0540142, probably by luck.
