@@ -52,3 +52,8 @@ A witness that was left behind checked every signature that was pushed to it, in
 
 **Tests.** `the_heaviest_ticks_gain_on_the_world_and_come_from_few_peers_each_once_they_have_left_the_logs` in `crates/history/tests/history/pieces.rs` gave the table, and failed without the fix.
 `a_witness_that_is_left_behind_checks_only_the_batches_that_no_final_cut_names`, `a_witness_that_is_behind_lets_every_batch_wait_for_its_cut` and `a_witness_that_stays_behind_says_so` call new functions, so they could not be run without the change.
+
+## The first runs of `record-returns`
+
+At 739da85c, the wiped witness's download alone took 199, 196 and 209 s, where it must sign after 188 s (`vcpu_wait_s` 20, 7 and 9). Each took eight rounds, and its peers dropped a pinned snapshot about 35 times. That fits the suspect, and does not prove it.
+Our limit of 620 s ended all three runs while they were being judged, so the other two recoveries and the promises are not known.
